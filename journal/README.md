@@ -44,6 +44,7 @@ Each has the problem, the options and their figures, what was chosen, and what w
 | [epoch-agreement](epoch-agreement.md), [failure-detection](failure-detection.md), [placement](placement.md) | membership |
 | [sick-nodes](sick-nodes.md) | probes that carry data, beside the heartbeats |
 | [broken-links](broken-links.md) | going round a cut |
+| [one-call](one-call.md) | a policy for each kind of call, and one owner of the estimates of lateness |
 | [lost-messages](lost-messages.md) | asking whether a late call is still running, and the fault tests that had been eased |
 | [emptied-founder](emptied-founder.md) | a cluster that was founded by mistake is given up |
 | [removing-nodes](removing-nodes.md) | saying what a removal costs, and undoing it |

@@ -7,9 +7,7 @@
 
 pub mod birthmark;
 mod bounds;
-mod congestion;
 mod files;
-mod heat;
 mod network;
 mod pace;
 mod racing;
@@ -25,7 +23,6 @@ mod waits;
 use std::rc::Rc;
 
 pub use bounds::{Bound, BoundCounts, Bounds, MESSAGE_OVERHEAD, REQUEST_OVERHEAD};
-pub use congestion::Congestion;
 pub use files::{ALIGNMENT, File, FileError, Folder, Mounts};
 pub use network::{
     Address, Class, Datagrams, FULL_PACKET, Lane, MESSAGE_SIZE_MAX, Message, NetError, Network, Service,

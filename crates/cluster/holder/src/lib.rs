@@ -9,6 +9,7 @@ mod damage;
 mod fence;
 mod lost_writes;
 mod messages;
+mod policies;
 mod recovery;
 mod scrub;
 mod serve;

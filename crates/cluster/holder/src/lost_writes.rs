@@ -1,7 +1,6 @@
 //! A staged write that was written back as damaged, and whose blocks have come back with a host that rejoined.
 
 use std::collections::BTreeSet;
-use std::time::Duration;
 
 use futures::future::join_all;
 use kelpie_store::{Redundant, Space};
@@ -12,9 +11,6 @@ use kelpie_types::{
 
 use crate::messages::{FindDamage, Merge, RESEND_BLOCKS};
 use crate::{Holder, NEAR_NODES};
-
-const PATIENCE: Duration = Duration::from_secs(30);
-const SILENCE: Duration = Duration::from_secs(2);
 
 /// A lost write whose blocks may be in an `old` object, from before a salvage. They belong in `object`, at `position`.
 pub struct LeftBehind {
@@ -65,7 +61,7 @@ impl Holder {
 
     /// Sends `node` those of `blocks` that it has as damaged. Says whether it then needs none.
     async fn mend_on(&self, node: NodeId, object: ObjectId, blocks: &[Block]) -> Option<bool> {
-        let copy = self.peers.call_while_alive(node, FindDamage(object), PATIENCE, SILENCE).await.ok()??;
+        let copy = self.peers.call(node, FindDamage(object)).await.ok()??;
         let wanted = blocks.iter().filter(|block| copy.blocks.contains(&(block.index, block.position)));
         let (lacking, wanted): (Vec<_>, Vec<_>) =
             wanted.cloned().partition(|it| it.content == Content::Damaged);
@@ -73,7 +69,7 @@ impl Holder {
             let change = Change { object, coverage: Coverage::default(), blocks: blocks.to_vec() };
             let merge =
                 Merge { epoch: self.peers.view().number, changes: vec![change.into()], space: Space::Normal };
-            self.peers.call_while_alive(node, merge, PATIENCE, SILENCE).await.ok()?.ok()?;
+            self.peers.call(node, merge).await.ok()?.ok()?;
         }
         Some(lacking.is_empty() && blocks.iter().all(|block| copy.info.coverage.contains(block.position)))
     }

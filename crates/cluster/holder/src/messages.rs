@@ -103,14 +103,6 @@ impl Call for Stage {
     }
 }
 
-/// Asks whether a write would be stored promptly, without adding work. A yes waits as that write would have to.
-#[derive(Serialize, Deserialize)]
-pub(crate) struct ProbeStore {
-    /// A drive whose small synced writes take longer is too slow, however idle it is.
-    pub write_time_max: Duration,
-}
-call!(ProbeStore -> bool, Lane::HolderBulk);
-
 /// Something proved dead.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Garbage {

@@ -6,13 +6,13 @@ use std::time::Duration;
 
 use kelpie_drives::Presence;
 use kelpie_env::{Instant, yield_now};
-use kelpie_peers::Call;
+use kelpie_peers::{Call, ProbeStore};
 use kelpie_store::{CopyDamage, Space, WriteError};
 use kelpie_types::{BlockMask, COPIES, Coverage, DiskId, NodeId, ObjectId, Position, Slot};
 
 use crate::messages::{
     Doubt, FindDamage, Free, Garbage, Inspect, Inspected, ListPieces, ListSlot, Merge, Missed, NotStored,
-    Outrun, ProbeStore, Read, Stage, Unchanged, Unwritten,
+    Outrun, Read, Stage, Unchanged, Unwritten,
 };
 use crate::recovery::Cause;
 use crate::{Holder, STAGING_NODES};

@@ -6,7 +6,7 @@ use std::rc::{Rc, Weak};
 use std::time::Duration;
 
 use futures::FutureExt;
-use kelpie_peers::Peers;
+use kelpie_peers::{Call, Once, Peers, Reliable};
 use kelpie_types::{NodeId, Position};
 use smallvec::SmallVec;
 
@@ -66,20 +66,19 @@ fn append(
     errand: Errand,
 ) -> impl Future<Output = ()> + use<> {
     let must_arrive = batch.iter().any(|submission| submission.must_arrive);
-    // All of this node's writers share one account of the drives.
-    let slow_drives = batch.iter().find_map(|it| it.writer.upgrade()).map(|writer| writer.slow_drives());
-    let limit = APPEND_TIMEOUT + slow_drives.as_ref().map_or(Duration::ZERO, |it| it.allowance(node));
+    let drives = peers.log_drives();
+    let limit = APPEND_TIMEOUT + drives.allowance(node);
     let (logs, receipts): (Vec<_>, Vec<_>) = batch.into_iter().map(Receipt::split).unzip();
     let append = Append { logs, errand };
     // A limit that allows for a slow drive is too long to wait for a message that was lost.
     let call = match must_arrive || limit > APPEND_TIMEOUT {
-        true => peers.call_reliably(node, append, limit).left_future(),
-        false => peers.call(node, append, limit).right_future(),
+        true => peers.call(node, append.with(Reliable(limit))).left_future(),
+        false => peers.call(node, append.with(Once(limit))).right_future(),
     };
     let (rt, began) = (peers.rt().clone(), peers.rt().now());
     async move {
         let mut replies = call.await.unwrap_or_default().into_iter();
-        slow_drives.inspect(|it| it.note_call(node, rt.now() - began));
+        drives.note_call(node, rt.now() - began);
         for Receipt { writer, seat, positions, question } in receipts {
             let reply = replies.next();
             if let Some(writer) = writer.upgrade() {

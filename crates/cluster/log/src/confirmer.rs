@@ -11,7 +11,7 @@ use kelpie_types::NodeId;
 use crate::batcher::{Batched, Batcher};
 use crate::consent::Consent;
 use crate::messages::{Authority, Confirm};
-use crate::writer::{CONFIRM_TIMEOUT, Question, Shared};
+use crate::writer::{Question, Shared};
 
 /// The most logs in one message, which keeps it under 100 KB.
 const BATCH_MAX: usize = 1024;
@@ -37,7 +37,7 @@ impl Batched for Entry {
         let logs = batch.iter().map(|entry| entry.authority).collect();
         let consents = batch.iter().filter_map(|entry| entry.consent.clone()).collect();
         let confirm = Confirm { logs, direct: false, padding: Bytes::new(), consents };
-        let call = peers.call(node, confirm, CONFIRM_TIMEOUT);
+        let call = peers.call(node, confirm);
         async move {
             let mut replies = call.await.unwrap_or_default().into_iter();
             for Entry { writer, authority, question, .. } in batch {

@@ -6,7 +6,7 @@ use bytes::Bytes;
 use futures::StreamExt;
 use futures::future::try_join_all;
 use futures::stream::FuturesUnordered;
-use kelpie_peers::{Call, CallError};
+use kelpie_peers::{Call, CallError, Once, Reliable};
 use kelpie_types::{COPIES, LogId, NodeId};
 
 use crate::ancestry::{Ancestry, BranchId};
@@ -48,8 +48,9 @@ impl Logs {
         let mut answers = Answers::new(log, view.clone(), false);
         // Twice, since the log may move from nodes that are asked late to nodes that were asked early.
         for _ in 0..2 {
-            let ask =
-                |node| self.peers().call_reliably(node, Ask { log, fence: None, durable: false }, PATIENCE);
+            let ask = |node| {
+                self.peers().call(node, Ask { log, fence: None, durable: false }.with(Reliable(PATIENCE)))
+            };
             let asks = view.members.iter().map(|member| ask(member.id));
             for (member, standing) in
                 view.members.iter().zip(try_join_all(asks).await.map_err(|_| Unavailable)?)
@@ -120,8 +121,8 @@ impl Logs {
         node: NodeId,
         request: C,
     ) -> impl Future<Output = Result<C::Reply, CallError>> {
-        let call = self.peers().call(node, request, CREATE_PATIENCE + self.allowance(&[node]));
-        self.0.slow_drives.observe(node, call)
+        let call = self.peers().call(node, request.with(Once(CREATE_PATIENCE + self.allowance(&[node]))));
+        self.peers().log_drives().observe(node, call)
     }
 
     /// At least three successes, and those that come soon after.
@@ -159,8 +160,7 @@ impl Logs {
 
     /// Sends now; the future waits a short while for the answers.
     pub(crate) fn dismiss(&self, nodes: &[NodeId], dismiss: Dismiss) -> impl Future<Output = ()> + use<> {
-        let calls: Vec<_> =
-            nodes.iter().map(|&node| self.peers().call(node, dismiss.clone(), PATIENCE)).collect();
+        let calls: Vec<_> = nodes.iter().map(|&node| self.peers().call(node, dismiss.clone())).collect();
         let (all, rt) = (futures::future::join_all(calls), self.rt().clone());
         let (finished, done) = futures::channel::oneshot::channel();
         rt.spawn(async move {

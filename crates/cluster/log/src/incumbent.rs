@@ -19,7 +19,7 @@ use crate::writer::Shared;
 use crate::{Inner, Logs, TakeoverError};
 
 /// A writer needs a second at most to try its keepers. The rest is for finding a way to it.
-const IS_WRITING_TIMEOUT: Duration = Duration::from_millis(2500);
+pub(crate) const IS_WRITING_TIMEOUT: Duration = Duration::from_millis(2500);
 
 /// The logs that this node writes, or is about to.
 #[derive(Default)]
@@ -116,7 +116,7 @@ impl Logs {
             let answer = if self.peers().view().sickness(node) == Some(Sickness::Network) {
                 Ok(Writing::CutOff)
             } else {
-                self.peers().call_unless_dead(node, question, IS_WRITING_TIMEOUT).await
+                self.peers().call(node, question).await
             };
             let cause = match answer {
                 Ok(Writing::Yes) => {

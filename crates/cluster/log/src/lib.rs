@@ -19,6 +19,7 @@ mod keeper;
 mod lone_mark;
 mod messages;
 mod owner;
+mod policies;
 mod poll;
 mod recalls;
 mod record;
@@ -26,7 +27,6 @@ pub mod resume;
 mod retraction;
 mod roster;
 mod salvage;
-mod slow_drives;
 mod stopped;
 mod takeover;
 mod takeover_queue;
@@ -49,7 +49,7 @@ use incumbent::Writers;
 pub use keeper::{Keeper, KeeperReport, KeptLog, KnownRoster, Tenure};
 use kelpie_env::{Rt, race};
 use kelpie_epoch::Nodes;
-use kelpie_peers::{Call, CallError, Peers};
+use kelpie_peers::{Call, CallError, Peers, Reliable};
 use kelpie_types::{Life, NodeId};
 pub use lone_mark::LoneCheckpoint;
 pub use owner::Unanswered;
@@ -57,7 +57,6 @@ use recalls::Recalls;
 use record::Generation;
 pub use record::{Mark, Payload};
 pub use salvage::Salvage;
-use slow_drives::SlowDrives;
 pub use stopped::{Stopped, Unreplayable};
 use takeover::Abandonment;
 pub use takeover::{Replay, TakeoverError};
@@ -108,7 +107,6 @@ struct Inner {
     abandoned: Hints<Abandonment>,
     writers: Writers,
     stopped: stopped::StoppedLogs,
-    slow_drives: Rc<SlowDrives>,
     appender: Appender,
     confirmer: Rc<Confirmer>,
     recalls: Recalls,
@@ -133,7 +131,6 @@ impl Logs {
     pub fn without_writers(peers: Peers, life: Life, permits: Permits) -> Self {
         let inner = Rc::new(Inner {
             appender: Appender::start(&peers),
-            slow_drives: SlowDrives::new(&peers),
             confirmer: Confirmer::start(&peers),
             writers: Writers::default(),
             stopped: Default::default(),
@@ -196,23 +193,23 @@ impl Logs {
         limit: Duration,
         silence: Duration,
     ) -> impl Future<Output = Result<C::Reply, CallError>> + use<C> {
-        let (peers, slow_drives) = (self.peers().clone(), self.0.slow_drives.clone());
-        let call = peers.call_reliably(node, request, limit + slow_drives.allowance(node));
+        let (peers, drives) = (self.peers().clone(), self.peers().log_drives());
+        let call = peers.call(node, request.with(Reliable(limit + drives.allowance(node))));
         let silent = async move {
             loop {
                 let error = peers.until_silent(node, silence).await;
                 // Pings may queue behind calls that wait for a slow drive, whose node is then heard by another lane.
-                if slow_drives.allowance(node).is_zero() {
+                if drives.allowance(node).is_zero() {
                     return Err(error);
                 }
             }
         };
-        self.0.slow_drives.observe(node, race(call, Box::pin(silent)))
+        self.peers().log_drives().observe(node, race(call, Box::pin(silent)))
     }
 
     /// How much longer than usual to wait for something that may need the drives of all these nodes.
     fn allowance(&self, nodes: &[NodeId]) -> Duration {
-        nodes.iter().map(|&node| self.0.slow_drives.allowance(node)).max().unwrap_or_default()
+        nodes.iter().map(|&node| self.peers().log_drives().allowance(node)).max().unwrap_or_default()
     }
 
     fn saw(&self, generation: Generation) {

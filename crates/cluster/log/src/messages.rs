@@ -402,15 +402,6 @@ impl Call for AskRoom {
     type Reply = bool;
 }
 
-/// Asks how many milliseconds the keeper's drive has lately taken, if it has been slow. It is answered from memory.
-#[derive(Serialize, Deserialize)]
-pub(crate) struct AskDriveTime;
-
-impl Call for AskDriveTime {
-    const KIND: Kind = Kind::DriveTime;
-    type Reply = u32;
-}
-
 /// Tells one of a log's homes where the log is. The roster stands, and leaves that node out.
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Point {

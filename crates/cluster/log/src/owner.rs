@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use kelpie_env::Instant;
 use kelpie_epoch::Nodes;
-use kelpie_peers::{Call, CallError};
+use kelpie_peers::{ByWayOf, Call, CallError, WhileAlive};
 use kelpie_types::{LogId, NodeId};
 
 use crate::answers::Trust;
@@ -68,7 +68,9 @@ impl Logs {
                 },
             };
             let patience = deadline - self.rt().now();
-            let call = self.peers().call_while_alive(owner, request.clone(), patience, OWNER_SILENCE);
+            let call = self
+                .peers()
+                .call(owner, request.clone().with(WhileAlive { timeout: patience, silence: OWNER_SILENCE }));
             let outcome = call.await;
             if let Ok(Some(reply)) = outcome {
                 self.0.owner_hints.remember(log, owner);
@@ -109,8 +111,7 @@ impl Logs {
                 // A fleet's caller is seldom a keeper, and so often meets one that has just lost the race for the log.
                 // That is no sign of overload, so the slack grows in step with the pause.
                 let share = if self.peers().is_fleet() { pause.div_duration_f32(PAUSE_MAX) } else { 1.0 };
-                let slack = self.peers().slack();
-                let wait = self.rt().jitter(pause + slack - slack.mul_f32(1.0 - share));
+                let wait = self.rt().jitter(self.peers().partial_pause(pause, share));
                 let _ = self.rt().deadline(deadline, self.rt().sleep(wait)).await;
                 pause = (pause * 2).min(PAUSE_MAX);
             }
@@ -119,7 +120,7 @@ impl Logs {
     }
 
     /// The keeper that left the log to the writer has heard from it, so one of them is likely to reach it.
-    async fn call_by_way_of_keepers<T, C: Call<Reply = Option<T>>>(
+    async fn call_by_way_of_keepers<T, C: Call<Reply = Option<T>> + Clone>(
         &self,
         log: LogId,
         writer: NodeId,
@@ -128,7 +129,8 @@ impl Logs {
     ) -> Option<T> {
         let keepers = self.keepers(log).await.ok()?;
         let patience = deadline - self.rt().now();
-        self.peers().call_by_way_of(&keepers, writer, request, patience, OWNER_SILENCE).await.ok()?
+        let policy = ByWayOf { relays: keepers, timeout: patience, silence: OWNER_SILENCE };
+        self.peers().call(writer, request.clone().with(policy)).await.ok()?
     }
 
     /// The nodes that keep the log at present.
@@ -138,7 +140,7 @@ impl Logs {
 
     /// The committed checkpoint of the log that one keeper has.
     pub async fn read_mark_from(&self, keeper: NodeId, log: LogId) -> Option<Mark> {
-        self.peers().call(keeper, ReadMark { log, only_if_seated: false }, PATIENCE).await.ok()?
+        self.peers().call(keeper, ReadMark { log, only_if_seated: false }).await.ok()?
     }
 
     /// Some committed checkpoint of the log, most likely the newest, and never one of an undone history.
@@ -160,7 +162,7 @@ impl Logs {
                 (_, Some(mark)) => return Ok(mark),
                 (node, None) => node,
             };
-            let standing = self.peers().call(node, Ask { log, fence: None, durable: false }, PATIENCE).await;
+            let standing = self.peers().call(node, Ask { log, fence: None, durable: false }).await;
             nodes = standing.ok().and_then(|standing| standing.roster).ok_or(Unavailable)?.nodes();
         }
         Err(Unavailable)
@@ -177,7 +179,7 @@ impl Logs {
         let start = self.rt().random() as usize % nodes.len().max(1);
         nodes.rotate_left(start);
         for node in nodes {
-            if let Ok(mark) = self.peers().call(node, read, PATIENCE).await {
+            if let Ok(mark) = self.peers().call(node, read).await {
                 return Ok((node, mark));
             }
         }

@@ -5,7 +5,7 @@ use std::time::Duration;
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt, TryFutureExt};
 use kelpie_epoch::{Member, Sickness, State};
-use kelpie_peers::{Call, CallError};
+use kelpie_peers::{Call, CallError, Reliable};
 use kelpie_types::{KEEPERS, LogId, NodeId, Set};
 
 use crate::answers::{Answers, Verdict};
@@ -52,18 +52,18 @@ impl Logs {
     /// After a power cut every log would ask the same five, and leave them no CPU to agree on that epoch.
     async fn spare_voters(&self, answers: &Answers) -> bool {
         let peers = self.peers();
-        let is_slow = !peers.lasting_slack().is_zero() || (peers.is_fleet() && peers.is_strained());
+        let is_slow = peers.has_lasting_congestion() || (peers.is_fleet() && peers.is_strained());
         if !answers.awaits_listing(&peers.view()) || !is_slow {
             return false;
         }
         let mut views = self.peers().views();
         let listed = async { views.wait_for(|view| !answers.awaits_listing(view)).await.is_ok() };
-        self.rt().timeout(LISTING_PATIENCE + peers.timeout_slack(), listed).await.unwrap_or(false)
+        self.rt().timeout(peers.timeout(LISTING_PATIENCE), listed).await.unwrap_or(false)
     }
 
     fn ask_keeper<C: Call>(&self, node: NodeId, ask: C) -> impl Future<Output = Result<C::Reply, CallError>> {
         match ask.is_instant() {
-            true => self.peers().call_reliably(node, ask, PATIENCE).left_future(),
+            true => self.peers().call(node, ask.with(Reliable(PATIENCE))).left_future(),
             false => self.call_synced(node, ask, PATIENCE).right_future(),
         }
     }

@@ -11,6 +11,7 @@ use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 use kelpie_env::race;
 use kelpie_env::sabotage::{Rule, broken};
 use kelpie_epoch::{Nodes, Sickness};
+use kelpie_peers::{Call, WhileAlive};
 use kelpie_types::{KEEPERS, Life, LogId, NodeId, Position};
 
 use crate::ancestry::BranchId;
@@ -27,7 +28,7 @@ use crate::{KnownRoster, Logs, LoneCheckpoint, PATIENCE};
 
 /// For one log. It leaves room for others, so that a short tail doesn't wait for a long one.
 const RECALLS_AT_ONCE: usize = 16;
-const RECALL_PATIENCE: Duration = Duration::from_secs(10);
+pub(crate) const RECALL_PATIENCE: Duration = Duration::from_secs(10);
 const RECALL_HEDGE_DELAY: Duration = Duration::from_secs(1);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
@@ -169,8 +170,7 @@ impl Logs {
 
     async fn list_records(&self, log: LogId, keepers: &[NodeId]) -> Option<BTreeMap<NodeId, ListedRecords>> {
         let list = async |&node| {
-            let reply =
-                self.peers().call_while_alive(node, ListRecords(log), RECALL_PATIENCE, PATIENCE).await;
+            let reply = self.peers().call(node, ListRecords(log)).await;
             reply.map(|listed| (node, listed))
         };
         Some(try_join_all(keepers.iter().map(list)).await.ok()?.into_iter().collect())
@@ -351,8 +351,10 @@ impl Logs {
                     recalls.push(async move {
                         let _permit = permit;
                         let limit = RECALL_PATIENCE + self.allowance(&[source]);
-                        let call = self.peers().call_while_alive(source, recall, limit, PATIENCE);
-                        self.0.slow_drives.observe(source, call).await
+                        let call = self
+                            .peers()
+                            .call(source, recall.with(WhileAlive { timeout: limit, silence: PATIENCE }));
+                        self.peers().log_drives().observe(source, call).await
                     });
                     continue;
                 }

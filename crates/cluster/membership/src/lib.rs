@@ -325,7 +325,7 @@ impl Membership {
     }
 
     /// For the node's other calls to add to and go by. The membership's own are too few to tell much.
-    pub fn congestion(&self) -> std::sync::Arc<kelpie_env::Congestion<NodeId>> {
+    pub fn congestion(&self) -> std::sync::Arc<kelpie_peers::Congestion<NodeId>> {
         self.0.congestion.clone()
     }
 

@@ -6,8 +6,9 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use kelpie_env::{Address, Congestion, Env, Instant, NetError, Signal};
+use kelpie_env::{Address, Env, Instant, NetError, Signal};
 use kelpie_epoch::{Identity, Member, State, View};
+use kelpie_peers::Congestion;
 use kelpie_types::{EpochId, EraId, History, NodeId, codec};
 use serde::de::DeserializeOwned;
 use tokio::sync::watch;

@@ -217,7 +217,7 @@ impl Peers {
         };
         let found = race(listed, detour).await;
         if found.is_some() {
-            self.0.promptness.begin(node, Kind::Ping).end(true);
+            self.0.timing.begin_call(node, Kind::Ping).end(true);
         }
         found
     }
@@ -257,7 +257,7 @@ impl Peers {
         let possible: Vec<_> = up.filter(is_possible).collect();
         let draw = || possible.get(self.rt().random() as usize % possible.len().max(1)).copied();
         // Not only those that answered lately, since they may all be cut off from the node too.
-        draw().filter(|&other| self.0.promptness.answered_within(other, RECENT)).or_else(draw)
+        draw().filter(|&other| self.0.timing.answered_within(other, RECENT)).or_else(draw)
     }
 
     /// No echo is wasted on a node that is dead.

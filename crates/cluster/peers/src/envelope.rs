@@ -7,6 +7,7 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 use crate::resending::CallId;
+use crate::{Policy, With};
 
 /// The first byte of every request. Zero belongs to the membership protocol, which has its own envelope.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -141,6 +142,11 @@ pub trait Call: Serialize + DeserializeOwned + 'static {
     /// Whether it may go by way of a third node. A call that is to test the link itself may not.
     fn may_be_relayed(&self) -> bool {
         true
+    }
+
+    /// To be made by this policy, and not by its kind's.
+    fn with<P: Policy<Self>>(self, policy: P) -> With<Self, P> {
+        With(self, policy)
     }
 }
 

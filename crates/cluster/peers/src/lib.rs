@@ -2,12 +2,11 @@
 //!
 //! Every message carries its sender's era and epoch, which is how a node learns that it is behind, and how it keeps
 //! apart from another history.
-//! `calls` has the ways to make one, and `sending` and `serving` are its two ends.
+//! A call is made by its kind's `policy`, and `sending` and `serving` are its two ends. `timing` judges who is late.
 //! A call that the network has lost is sent again (`resending`).
 //! Where only the link between two nodes is broken, their calls find a way round it (`detours`).
 
 mod admission;
-mod backlog;
 mod batches;
 mod by_disk;
 mod calls;
@@ -15,50 +14,47 @@ mod detours;
 mod egress;
 mod envelope;
 mod ghosts;
-mod hot_spots;
 mod inquiries;
-mod liveness;
-mod promptness;
+mod policy;
 mod reachability;
 mod reply_memory;
 mod resending;
 mod sending;
 mod serving;
 mod sibling;
-mod slow_calls;
+mod timing;
 mod traffic;
 
 use std::cell::{Cell, OnceCell, RefCell};
 use std::rc::Rc;
 use std::sync::Arc;
-use std::time::Duration;
 
 use admission::Admission;
-use backlog::Backlogs;
 pub use calls::CallError;
 use detours::Detours;
 pub use egress::{Egress, Permit, Transfer};
 pub use envelope::{Call, Handling, Kind};
 use inquiries::Inquiries;
-use kelpie_env::{Address, Congestion, Lane, Local, Network, Rt, Signal};
+use kelpie_env::{Address, Network, Rt};
 use kelpie_epoch::{View, Views};
 use kelpie_types::{EpochId, Map, NodeId};
-use liveness::PingsUnderWay;
-use promptness::Promptness;
+pub use policy::{
+    AnyWay, ByWayOf, Once, Policy, Reliable, Repeated, Request, UnlessDead, Untimed, WhileAlive, With,
+};
 pub use reachability::Reachability;
 use reply_memory::ReplyMemory;
 use resending::LongCalls;
 use serving::Handlers;
 pub use sibling::Sibling;
 use sibling::Siblings;
+use timing::Timing;
+pub use timing::{AskDriveTime, Congestion, DriveTime, Hedge, LogDrives, ProbeStore, Stores};
 use tokio::sync::{Semaphore, SemaphorePermit};
 use traffic::Traffic;
 pub use traffic::{LastAppend, Sent};
 
 /// How many searches of the whole cluster a node makes at once.
 const BROADCASTS_MAX: usize = 4;
-/// That of round trips of 50 ms.
-const CONGESTED_SLACK: Duration = Duration::from_millis(240);
 
 /// What calls need of the membership, besides its epochs.
 pub trait Membership {
@@ -115,12 +111,7 @@ struct Inner {
     siblings: Siblings,
     long_calls: Rc<LongCalls>,
     inquiries: Inquiries,
-    pings: PingsUnderWay,
-    /// Notified when an epoch has marked some node down.
-    marked_down: Rc<Signal>,
-    congestion: Arc<Congestion<NodeId>>,
-    promptness: Promptness,
-    backlogs: Backlogs,
+    timing: Timing,
     reply_memory: Rc<ReplyMemory>,
     broadcasts: Semaphore,
     traffic: Traffic,
@@ -136,12 +127,8 @@ impl Peers {
         membership: impl Membership + 'static,
     ) -> Self {
         let peers = Self(Rc::new(Inner {
-            congestion: membership.congestion(),
-            promptness: Promptness::new(rt.clone()),
+            timing: Timing::new(&rt, &views, membership.congestion()),
             inquiries: Inquiries::default(),
-            pings: PingsUnderWay::default(),
-            marked_down: liveness::watch_for_deaths(&rt, views.clone()),
-            backlogs: Backlogs::default(),
             reply_memory: Rc::default(),
             rt,
             me,
@@ -237,73 +224,5 @@ impl Peers {
     /// link, and a call to everybody from each waiting disk would only make that worse.
     pub fn broadcast(&self, answered: usize, asked: usize) -> Option<SemaphorePermit<'_>> {
         self.0.broadcasts.try_acquire().ok().filter(|_| 2 * answered > asked)
-    }
-
-    /// How long a call of this kind to `node` is likely to take, going by recent ones.
-    pub fn expected(&self, node: NodeId, kind: Kind) -> Duration {
-        self.0.promptness.expected(node, kind)
-    }
-
-    /// The longest that guests' data has lately waited on this lane to `node`. Zero if its queue has been short.
-    pub fn backlog(&self, node: NodeId, lane: Lane) -> Duration {
-        self.0.backlogs.longest_wait((node, lane), self.rt().now())
-    }
-
-    /// The [`backlog`](Self::backlog), unless a later call has found the queue short.
-    pub fn standing_backlog(&self, node: NodeId, lane: Lane) -> Duration {
-        self.0.backlogs.standing_wait((node, lane), self.rt().now())
-    }
-
-    /// The node that has kept this one waiting longest for a call of this kind in the last `period`, if any was slow.
-    pub fn slowest(&self, kind: Kind, period: Duration) -> Option<NodeId> {
-        self.0.promptness.slow_calls().slowest(kind, self.rt().now(), period)
-    }
-
-    /// For how long `node` has been called without answering anything, beyond its [slack](Self::slack_for).
-    pub fn silence(&self, node: NodeId) -> Duration {
-        match self.0.promptness.silence(node) {
-            Duration::ZERO => Duration::ZERO,
-            silence => silence.saturating_sub(self.slack_for(node)),
-        }
-    }
-
-    /// How much longer than usual to wait for any node, because most are slow. See [`Congestion`].
-    pub fn slack(&self) -> Duration {
-        self.0.congestion.slack(self.rt().now())
-    }
-
-    /// The same, before a node is given up. Heartbeats go on however busy a node is, so one that they have had
-    /// marked down gets no more than the least.
-    pub fn slack_for(&self, node: NodeId) -> Duration {
-        if self.0.views.borrow().is_up(node) {
-            self.timeout_slack().max(self.hot_slack(node))
-        } else {
-            self.0.congestion.least_slack(self.rt().now()).max(self.hot_slack(node) / 2)
-        }
-    }
-
-    /// See [`Congestion::timeout_slack`].
-    pub fn timeout_slack(&self) -> Duration {
-        self.0.congestion.timeout_slack(self.rt().now())
-    }
-
-    /// See [`Congestion::lasting_slack`].
-    pub fn lasting_slack(&self) -> Duration {
-        self.0.congestion.lasting_slack(self.rt().now())
-    }
-
-    /// Whether most nodes are so slow that work which can wait should.
-    pub fn is_congested(&self) -> bool {
-        self.slack() >= CONGESTED_SLACK
-    }
-
-    /// Whether `node` is that slow, be it alone or with most others.
-    pub fn is_slow(&self, node: NodeId) -> bool {
-        self.is_congested() || !self.hot_slack(node).is_zero()
-    }
-
-    /// Waits before another try: for about `pause`, and the slack.
-    pub fn back_off(&self, pause: Duration) -> Local<'static, ()> {
-        self.rt().sleep(self.rt().jitter(pause + self.slack()))
     }
 }

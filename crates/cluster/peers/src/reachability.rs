@@ -7,22 +7,22 @@ use std::sync::{Arc, Mutex, MutexGuard};
 
 use crate::Peers;
 use crate::detours::Detours;
-use crate::promptness::Silences;
+use crate::timing::SharedLatencies;
 
 #[derive(Clone)]
 pub struct Reachability {
-    silences: Arc<Silences>,
+    latencies: Arc<SharedLatencies>,
     detours: Arc<Detours>,
 }
 
 impl Peers {
     pub fn reachability(&self) -> Reachability {
-        Reachability { silences: self.0.promptness.silences(), detours: self.detours().clone() }
+        Reachability { latencies: self.0.timing.shared(), detours: self.detours().clone() }
     }
 
     /// Takes another thread's for its own, before it has made any call.
-    pub fn share_reachability(&self, Reachability { silences, detours }: Reachability) {
-        self.0.promptness.share_silences(silences);
+    pub fn share_reachability(&self, Reachability { latencies, detours }: Reachability) {
+        self.0.timing.share(latencies);
         assert!(self.0.detours.set(detours).is_ok(), "they are shared before the first call");
     }
 

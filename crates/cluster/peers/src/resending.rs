@@ -129,9 +129,7 @@ impl Peers {
                 // Pings take the new way, so the node would never seem silent to the caller.
                 None if self.way_to(route.to) != route.way => return,
                 // The node answers in other lanes, so this one may be stuck behind a packet that is too large.
-                None if self.0.promptness.answered_within(route.to, interval / 2)
-                    && !self.is_slow(route.to) =>
-                {
+                None if self.0.timing.answered_within(route.to, interval / 2) && !self.is_slow(route.to) => {
                     self.miss(route.to);
                     self.rt().sleep_until(due).await;
                 }

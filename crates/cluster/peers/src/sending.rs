@@ -47,7 +47,7 @@ impl Peers {
         async move {
             let bytes = call.ok_or(absent)?.await?;
             if let Some(asked_at) = timed_from {
-                this.0.congestion.note_answer(to, asked_at, this.rt().now());
+                this.0.timing.note_round_trip(to, asked_at, this.rt().now());
             }
             match codec::decode_shared::<Result<(EpochId, C::Reply), Rejection>>(&bytes) {
                 Ok(Ok((epoch, reply))) => {

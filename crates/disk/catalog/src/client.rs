@@ -52,7 +52,7 @@ impl Catalog {
             if rt.now() >= deadline {
                 return Err(Unanswered { maybe_done });
             }
-            rt.sleep(RETRY + self.peers.slack().min(deadline - rt.now())).await;
+            rt.sleep(self.peers.pause(RETRY).min(RETRY + (deadline - rt.now()))).await;
         }
     }
 

@@ -52,7 +52,7 @@ impl Catalog {
                 }
             }
             if count < PARENTS_PER_ROUND {
-                self.peers.rt().sleep(ROUND_INTERVAL + self.peers.timeout_slack()).await;
+                self.peers.rt().sleep(self.peers.timeout(ROUND_INTERVAL)).await;
             }
             waiting.borrow_mut().retain(|(_, reply)| !reply.is_canceled());
         }

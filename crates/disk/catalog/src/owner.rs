@@ -128,7 +128,7 @@ impl Catalog {
         let owned = self.own(request.shard, Claim::Takeover).await?;
         self.peers
             .rt()
-            .timeout(CONFIRM_TIMEOUT + self.peers.timeout_slack(), owned.writer.confirm())
+            .timeout(self.peers.timeout(CONFIRM_TIMEOUT), owned.writer.confirm())
             .await
             .ok()?
             .ok()?;

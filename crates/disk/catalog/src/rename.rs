@@ -108,7 +108,7 @@ impl Catalog {
         deadline: Instant,
     ) -> Result<(Option<DiskSummary>, u64), Error> {
         let rt = self.peers.rt();
-        let grace_ends = rt.now() + RENAME_GRACE + self.peers.timeout_slack();
+        let grace_ends = self.peers.deadline(RENAME_GRACE);
         loop {
             let change = match self.resolve(name, deadline).await? {
                 Found::Nothing { seen } => return Ok((None, seen)),

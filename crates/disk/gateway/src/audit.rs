@@ -66,7 +66,7 @@ impl Gateway {
     /// Any committed checkpoint will do, however old: what it doesn't name of the branches that it knows, no later
     /// one can.
     pub async fn judge(&self, disk: DiskId, objects: &[ObjectId]) -> Option<Judgement> {
-        let deadline = self.rt().now() + PATIENCE + self.peers.timeout_slack();
+        let deadline = self.peers.deadline(PATIENCE);
         let by_checkpoint = async {
             let (mut meta, as_of) = self.committed_checkpoint(disk).await?;
             let lost_writes = meta.lost_writes.clone();
@@ -103,7 +103,7 @@ impl Gateway {
         if let Ok(Some(judged)) = self.rt().deadline(deadline, by_checkpoint).await {
             return Some(judged);
         }
-        let fate = self.catalog.fate(disk, self.rt().now() + PATIENCE + self.peers.timeout_slack()).await;
+        let fate = self.catalog.fate(disk, self.peers.deadline(PATIENCE)).await;
         (fate == Ok(Fate::Dead)).then(|| Judgement {
             garbage: vec![Garbage::Disk(disk)],
             judged: objects.len(),

@@ -30,7 +30,7 @@ impl Gateway {
         let (request, rt) = (Request { disk, command }, self.rt());
         let mut maybe_done = false;
         while rt.now() < deadline {
-            let search_until = deadline.min(rt.now() + SEARCH + self.peers.timeout_slack());
+            let search_until = deadline.min(self.peers.deadline(SEARCH));
             match self.logs.call_owner(disk.into(), &request, search_until).await {
                 Ok(Reply::Refused(refusal)) => return Err(refusal.into()),
                 Ok(Reply::Forgotten) => return Err(Error::Unknown),
@@ -43,8 +43,7 @@ impl Gateway {
             {
                 continue;
             }
-            match self.catalog.fate(disk, deadline.min(rt.now() + CATALOG_TIMEOUT + self.peers.slack())).await
-            {
+            match self.catalog.fate(disk, deadline.min(rt.now() + self.peers.pause(CATALOG_TIMEOUT))).await {
                 // Its log is gone, so only the catalog can tell whether this very command deleted it.
                 Ok(Fate::Dead) if delete_ticket.is_some() && maybe_done => {
                     return match self.catalog.deleted_by(disk, deadline).await {
@@ -56,7 +55,7 @@ impl Gateway {
                 Ok(Fate::Dead) => return Err(Refusal::NoSuchDisk.into()),
                 // Anybody can ask about such an id, by making up an export's name.
                 Ok(Fate::Unissued) if !changes => return Err(Refusal::NoSuchDisk.into()),
-                _ => rt.sleep(RETRY + self.peers.slack().min(deadline - rt.now())).await,
+                _ => rt.sleep(self.peers.pause(RETRY).min(RETRY + (deadline - rt.now()))).await,
             }
         }
         Err(if maybe_done { Error::Unknown } else { Error::Unavailable })

@@ -37,9 +37,7 @@ impl Node {
         let mut idle = 0;
         while !self.stopping.get() {
             self.rt().sleep(if idle < IDLE_TICKS { TICK } else { IDLE_TICK }).await;
-            if self.peers.is_congested() {
-                self.rt().sleep(self.peers.timeout_slack()).await;
-            }
+            self.peers.defer_if_congested().await;
             let mut orphans = self.keeper.read(|keeper| keeper.orphans()).await;
             idle = if orphans.is_empty() { (idle + 1).min(IDLE_TICKS) } else { 0 };
             let now = self.rt().now();
@@ -74,7 +72,7 @@ impl Node {
                     continue;
                 }
                 self.adopt(log).await;
-                let again = self.rt().now() + self.rt().jitter(ADOPTION_PAUSE + self.peers.slack());
+                let again = self.rt().now() + self.rt().jitter(self.peers.pause(ADOPTION_PAUSE));
                 attempts.borrow_mut().insert(log, Attempt::PausedUntil(again));
                 if self.peers.is_strained() {
                     return;
@@ -92,7 +90,7 @@ impl Node {
             return;
         }
         let Some(disk) = log.disk() else { return self.catalog.adopt(log).await };
-        match self.catalog.fate(disk, self.rt().now() + PATIENCE + self.peers.timeout_slack()).await {
+        match self.catalog.fate(disk, self.peers.deadline(PATIENCE)).await {
             Ok(Fate::Dead) => self.keeper.read(move |keeper| keeper.destroy(log)).await,
             // Its maker is still seating it, or its reservation will be buried.
             Ok(Fate::Creating) => {}
@@ -118,14 +116,13 @@ impl Node {
     pub(crate) async fn review_logs(self: Rc<Self>) {
         let mut previous = LogId(0);
         loop {
-            self.rt().sleep(REVIEW_INTERVAL + self.peers.timeout_slack()).await;
+            self.rt().sleep(self.peers.timeout(REVIEW_INTERVAL)).await;
             // Only the living cost a wait, or dead logs could come faster than they go.
             while let Some(log) = self.keeper.read(move |keeper| keeper.disk_log_below(previous)).await
                 && let Some(disk) = log.disk()
             {
                 previous = log;
-                let fate =
-                    self.catalog.fate(disk, self.rt().now() + PATIENCE + self.peers.timeout_slack()).await;
+                let fate = self.catalog.fate(disk, self.peers.deadline(PATIENCE)).await;
                 if fate == Ok(Fate::Unissued) && self.keeper.read(move |it| it.has_seat_in(log)).await {
                     self.name_forgotten_disk(disk).await;
                 }

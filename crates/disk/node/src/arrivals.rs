@@ -18,7 +18,7 @@ use kelpie_node_api::{
     Arrival, ArrivingDisk, Error, Grantee, LeavingDisk, Machine, Protocol, Refusal, ReservationCommand,
     ReservedExport, SocketExport, Ticket, is_snapshot,
 };
-use kelpie_peers::{Call, Handling, Kind};
+use kelpie_peers::{AnyWay, Call, Handling, Kind};
 use kelpie_types::NodeId;
 use serde::{Deserialize, Serialize};
 use tokio::sync::Mutex;
@@ -165,7 +165,10 @@ impl Node {
                     Some(turn) => Some(self.rt().deadline(deadline, turn.lock()).await.ok()?),
                     None => None,
                 };
-                self.peers.call_by_any_way(node, question.clone(), patience, SILENCE).await.ok()
+                self.peers
+                    .call(node, question.clone().with(AnyWay { timeout: patience, silence: SILENCE }))
+                    .await
+                    .ok()
             };
             let calls = members.iter().filter(|it| !is_old(it.id)).map(async |it| (*it, ask(it.id).await));
             let mut answers = FuturesUnordered::from_iter(calls);

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use kelpie_epoch::{Balancer, State, Usage, View};
 use kelpie_membership::Request;
-use kelpie_peers::{Call, Kind};
+use kelpie_peers::{Call, Kind, Once, policy};
 use kelpie_types::{COPIES, Map, NodeId, Partition};
 use serde::{Deserialize, Serialize};
 
@@ -35,6 +35,8 @@ impl Call for Rebalance {
     type Reply = ();
 }
 
+policy!(Rebalance => Once(CALL_TIMEOUT));
+
 fn has_changed(before: Usage, now: Usage) -> bool {
     let (smaller, larger) = (before.capacity.min(now.capacity), before.capacity.max(now.capacity));
     (now.fullness() - before.fullness()).abs() >= FULLNESS_STEP
@@ -53,8 +55,7 @@ impl Node {
                 Some((node, usage)) if node == surveyor => usage,
                 _ => Usage { used: 0, capacity: u64::from(me.auto_weight) << 20 },
             };
-            if has_changed(assumed, usage) && self.peers.call(surveyor, Rebalance, CALL_TIMEOUT).await.is_ok()
-            {
+            if has_changed(assumed, usage) && self.peers.call(surveyor, Rebalance).await.is_ok() {
                 told = Some((surveyor, usage));
             }
         }

@@ -10,7 +10,7 @@ use kelpie_holder::{Fault, Inspection, Loss, Reading, Remains, Unsure};
 use kelpie_inode::Region;
 use kelpie_membership::Request;
 use kelpie_node_api::{CheckOptions, CheckReport, Error};
-use kelpie_peers::{Call, Handling, Kind};
+use kelpie_peers::{Call, Handling, Kind, WhileAlive, policy};
 use kelpie_types::{BLOCK_SIZE, COPIES, DiskId, NodeId, ObjectId};
 use serde::{Deserialize, Serialize};
 
@@ -53,6 +53,8 @@ impl Call for CheckRegion {
     type Reply = Checked;
 }
 
+policy!(CheckRegion => WhileAlive { timeout: REGION_TIMEOUT, silence: SILENCE_TIMEOUT });
+
 pub(crate) fn note(report: &mut CheckReport, finding: impl FnOnce() -> String) {
     if report.findings.len() < FINDINGS_MAX {
         report.findings.push(finding());
@@ -83,8 +85,7 @@ impl Node {
             let view = self.peers.view();
             let up: Vec<_> = view.members.iter().filter(|member| member.state == State::Up).collect();
             if let Some(member) = up.get(self.rt().random() as usize % up.len().max(1)) {
-                let call =
-                    self.peers.call_while_alive(member.id, request.clone(), REGION_TIMEOUT, SILENCE_TIMEOUT);
+                let call = self.peers.call(member.id, request.clone());
                 match call.await {
                     Ok(Err(Error::Unavailable)) | Err(_) => {}
                     Ok(checked) => return checked,

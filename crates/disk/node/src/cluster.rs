@@ -7,7 +7,7 @@ use futures::{StreamExt, stream};
 use kelpie_epoch::View;
 use kelpie_membership::{Awaited, Margin, OrderTicket, Request, RequestError};
 use kelpie_node_api::{ClusterCommand, Error, Refusal};
-use kelpie_peers::{Call, Handling, Kind};
+use kelpie_peers::{Call, Handling, Kind, WhileAlive, policy};
 use kelpie_types::{LogId, NodeId, Recent};
 use serde::{Deserialize, Serialize};
 
@@ -45,6 +45,8 @@ impl Call for Salvage {
     const HANDLING: Handling = Handling::Long;
     type Reply = Salvaged;
 }
+
+policy!(Salvage => WhileAlive { timeout: SALVAGE_PATIENCE, silence: SILENCE });
 
 pub(crate) fn id_of(view: &View, name: &str) -> Result<NodeId, Refusal> {
     view.members.iter().find(|member| member.name == name).map(|member| member.id).ok_or(Refusal::NoSuchNode)
@@ -240,7 +242,7 @@ impl Node {
             members.sort_by_key(|member| member.sickness.is_some());
             for member in members {
                 let salvage = Salvage { epoch: view.number, kept: kept.into() };
-                let reply = self.peers.call_while_alive(member.id, salvage, SALVAGE_PATIENCE, SILENCE).await;
+                let reply = self.peers.call(member.id, salvage).await;
                 outcome = outcome.max(reply.unwrap_or(Salvaged::Unfinished));
             }
             // Keepers speak only for the logs that they have.

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use kelpie_drives::CommandError;
 use kelpie_node_api::{DriveCommand, Error, NodeDrives, Refusal};
-use kelpie_peers::{Call, Handling, Kind};
+use kelpie_peers::{Call, Handling, Kind, Once, Repeated, policy};
 use kelpie_types::NodeId;
 use serde::{Deserialize, Serialize};
 
@@ -23,6 +23,8 @@ impl Call for ListDrives {
     type Reply = NodeDrives;
 }
 
+policy!(ListDrives => Repeated(LIST_TIMEOUT));
+
 #[derive(Serialize, Deserialize)]
 pub(crate) struct ChangeDrive(DriveCommand);
 
@@ -32,15 +34,17 @@ impl Call for ChangeDrive {
     type Reply = Result<(), Error>;
 }
 
+policy!(ChangeDrive => Once(CHANGE_TIMEOUT));
+
 impl Node {
     pub(crate) async fn ask_for_drives(&self, node: &str) -> Result<NodeDrives, Error> {
         let node = id_of(&self.peers.view(), node)?;
-        self.peers.call_repeatedly(node, ListDrives, LIST_TIMEOUT).await.map_err(|_| Error::Unavailable)
+        self.peers.call(node, ListDrives).await.map_err(|_| Error::Unavailable)
     }
 
     pub(crate) async fn send_drive_command(&self, node: &str, command: DriveCommand) -> Result<(), Error> {
         let node = id_of(&self.peers.view(), node)?;
-        self.peers.call(node, ChangeDrive(command), CHANGE_TIMEOUT).await.map_err(|_| Error::Unknown)?
+        self.peers.call(node, ChangeDrive(command)).await.map_err(|_| Error::Unknown)?
     }
 
     pub(crate) async fn list_own_drives(self: Rc<Self>, _: NodeId, _: ListDrives) -> NodeDrives {

@@ -11,7 +11,7 @@ use futures::future::join_all;
 use kelpie_env::small_file;
 use kelpie_epoch::{Epoch, Member, Sickness, State};
 use kelpie_node_api::{Event, EventKind, Events};
-use kelpie_peers::{Call, Kind};
+use kelpie_peers::{Call, Kind, Once, policy};
 use kelpie_types::{NodeId, codec};
 use serde::{Deserialize, Serialize};
 use tokio::sync::{Mutex, Notify};
@@ -55,6 +55,8 @@ impl Call for ListEvents {
     const KIND: Kind = Kind::ListEvents;
     type Reply = Sightings;
 }
+
+policy!(ListEvents => Once(REPLY_TIMEOUT));
 
 impl Node {
     pub(crate) async fn record_events(self: Rc<Self>) {
@@ -111,8 +113,7 @@ impl Node {
 
     pub(crate) async fn gather_events(&self) -> Events {
         let view = self.peers.view();
-        let replies =
-            join_all(view.voters.iter().map(|&it| self.peers.call(it, ListEvents, REPLY_TIMEOUT))).await;
+        let replies = join_all(view.voters.iter().map(|&it| self.peers.call(it, ListEvents))).await;
         let silent = view.voters.iter().zip(&replies).filter(|(_, reply)| reply.is_err());
         let silent_voters = silent.map(|(&voter, _)| view.name_of(voter)).collect();
         let sightings = replies.into_iter().flatten().flatten().chain(self.sightings.borrow().clone());

@@ -141,7 +141,7 @@ impl Node {
             let is_needed = live.iter().chain(&snapshots).any(sees_one) || !meta.branches.holds.is_empty();
             (is_needed || !meta.may_lack_holds()).then_some(is_needed)
         };
-        self.rt().timeout(JUDGEMENT_PATIENCE + self.peers.timeout_slack(), judge).await.ok()?
+        self.rt().timeout(self.peers.timeout(JUDGEMENT_PATIENCE), judge).await.ok()?
     }
 
     /// What the disk's inodes name in a region, once write-back has caught up with this moment, or has had its time.

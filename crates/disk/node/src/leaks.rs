@@ -8,7 +8,7 @@ use kelpie_epoch::{Member, State};
 use kelpie_gateway::Judgement;
 use kelpie_holder::{Garbage, Holder};
 use kelpie_node_api::CheckReport;
-use kelpie_peers::{Call, Handling, Kind};
+use kelpie_peers::{AnyWay, Call, Handling, Kind, policy};
 use kelpie_types::{NodeId, ObjectId, Position};
 use serde::{Deserialize, Serialize};
 
@@ -35,6 +35,8 @@ impl Call for FindLeaks {
     type Reply = Leaks;
 }
 
+policy!(FindLeaks => AnyWay { timeout: PATIENCE, silence: SILENCE });
+
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Leaks {
     found: Vec<ObjectId>,
@@ -51,6 +53,8 @@ impl Call for JudgeCopies {
     const HANDLING: Handling = Handling::Cancellable;
     type Reply = (Leaks, u64);
 }
+
+policy!(JudgeCopies => AnyWay { timeout: PATIENCE, silence: SILENCE });
 
 impl Node {
     pub(crate) async fn audit(&self, objects: Vec<ObjectId>) {
@@ -78,10 +82,8 @@ impl Node {
         loop {
             let request = FindLeaks { after, repair };
             let reply = match self.peers.view().format {
-                11.. => self.peers.call_by_any_way(member.id, JudgeCopies(request), PATIENCE, SILENCE).await,
-                _ => {
-                    self.peers.call_by_any_way(member.id, request, PATIENCE, SILENCE).await.map(|it| (it, 0))
-                }
+                11.. => self.peers.call(member.id, JudgeCopies(request)).await,
+                _ => self.peers.call(member.id, request).await.map(|it| (it, 0)),
             };
             let Ok((Leaks { found, next }, more_unjudged)) = reply else {
                 note(&mut report, || format!("{name} could not be searched for leaks"));

@@ -437,7 +437,7 @@ impl kelpie_peers::Membership for Members {
         self.0.disputes(epoch)
     }
 
-    fn congestion(&self) -> std::sync::Arc<kelpie_env::Congestion<NodeId>> {
+    fn congestion(&self) -> std::sync::Arc<kelpie_peers::Congestion<NodeId>> {
         self.0.congestion()
     }
 

@@ -7,7 +7,7 @@ use std::time::Duration;
 use futures::stream::FuturesUnordered;
 use futures::{StreamExt, stream};
 use kelpie_node_api::{DiskLoad, Error, LoadFilter, Loads, Traffic, TrafficSample};
-use kelpie_peers::{Call, Kind};
+use kelpie_peers::{Call, Kind, Once, Repeated, policy};
 use kelpie_types::{DiskId, NodeId};
 use serde::{Deserialize, Serialize};
 
@@ -35,6 +35,8 @@ impl Call for ListLoads {
     type Reply = (Vec<DiskLoad>, u64);
 }
 
+policy!(ListLoads => Repeated(REPLY_TIMEOUT));
+
 #[derive(Clone, Serialize, Deserialize)]
 pub(crate) struct ListTraffic;
 
@@ -42,6 +44,8 @@ impl Call for ListTraffic {
     const KIND: Kind = Kind::ListTraffic;
     type Reply = TrafficHistory;
 }
+
+policy!(ListTraffic => Once(REPLY_TIMEOUT));
 
 impl Node {
     /// The one that is named, or else all. One that is out holds no data, but may well serve guests.
@@ -60,7 +64,7 @@ impl Node {
         };
         let ask = async |node| {
             let request = ListLoads { disk, filter: filter.clone() };
-            (node, self.peers.call_repeatedly(node, request, REPLY_TIMEOUT).await)
+            (node, self.peers.call(node, request).await)
         };
         let mut replies: FuturesUnordered<_> =
             self.nodes_to_ask(filter.node.as_deref())?.into_iter().map(&ask).collect();
@@ -97,8 +101,7 @@ impl Node {
         let times =
             (last.saturating_sub(TrafficSample::KEPT - 1)..=last).map(|nth| nth * TrafficSample::SECONDS);
         let mut totals: BTreeMap<_, _> = times.map(|time| (time, Traffic::default())).collect();
-        let calls =
-            stream::iter(self.nodes_to_ask(node)?).map(|it| self.peers.call(it, ListTraffic, REPLY_TIMEOUT));
+        let calls = stream::iter(self.nodes_to_ask(node)?).map(|it| self.peers.call(it, ListTraffic));
         let mut replies = calls.buffer_unordered(HISTORIES_AT_ONCE);
         while let Some(reply) = replies.next().await {
             if node.is_some() && reply.is_err() {

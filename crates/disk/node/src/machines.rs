@@ -8,14 +8,11 @@ use kelpie_epoch::Feature;
 use kelpie_gateway::Settle;
 use kelpie_inode::Socket;
 use kelpie_node_api::{Error, Machine, Refusal, ReservedExport};
-use kelpie_peers::{Call, Handling, Kind};
+use kelpie_peers::{AnyWay, Call, Handling, Kind, policy};
 use kelpie_types::{DiskId, NodeId};
 use serde::{Deserialize, Serialize};
 
 use crate::Node;
-
-const TIMEOUT: Duration = Duration::from_secs(4);
-const SILENCE: Duration = Duration::from_secs(1);
 
 /// Declares the machine of the socket that serves an export, if one is given, and asks what is declared.
 #[derive(Clone, Serialize, Deserialize)]
@@ -29,6 +26,8 @@ impl Call for DeclareMachine {
     const HANDLING: Handling = Handling::Long;
     type Reply = Result<Option<Machine>, String>;
 }
+
+policy!(DeclareMachine => AnyWay { timeout: Duration::from_secs(4), silence: Duration::from_secs(1) });
 
 impl Node {
     pub(crate) async fn declare_own_machine(
@@ -47,7 +46,7 @@ impl Node {
         else {
             return Ok(None);
         };
-        self.peers.call_by_any_way(id, call, TIMEOUT, SILENCE).await.map_err(|error| error.to_string())?
+        self.peers.call(id, call).await.map_err(|error| error.to_string())?
     }
 
     /// For a socket that is open. So a failure leaves the command half done, and a repeat finishes it.

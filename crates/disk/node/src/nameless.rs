@@ -14,7 +14,7 @@ use kelpie_catalog::{Fate, Listing};
 use kelpie_epoch::View;
 use kelpie_gateway::{NodeServices, Settle};
 use kelpie_node_api::{DiskSummary, Error, Parent, Refusal};
-use kelpie_peers::{Call, Kind};
+use kelpie_peers::{AnyWay, Call, Kind, policy};
 use kelpie_types::{DiskId, NodeId};
 use serde::{Deserialize, Serialize};
 
@@ -35,6 +35,8 @@ impl Call for FindNameless {
     type Reply = Vec<DiskId>;
 }
 
+policy!(FindNameless => AnyWay { timeout: PATIENCE, silence: SILENCE });
+
 impl Node {
     /// Says whether it is sure to have left none out.
     pub(crate) async fn list_nameless_disks(&self, view: &View) -> bool {
@@ -52,7 +54,7 @@ impl Node {
 
     /// The disks among `ids` whose logs some node keeps, and whether every member has answered.
     async fn find_logs(&self, view: &View, ids: Vec<Range<DiskId>>) -> (BTreeSet<DiskId>, bool) {
-        let ask = |node| self.peers.call_by_any_way(node, FindNameless(ids.clone()), PATIENCE, SILENCE);
+        let ask = |node| self.peers.call(node, FindNameless(ids.clone()));
         let replies =
             stream::iter(&view.members).map(|member| ask(member.id)).buffer_unordered(NODES_AT_ONCE);
         let replies: Vec<_> = replies.collect().await;

@@ -8,7 +8,7 @@ use kelpie_epoch::{Member, State, View};
 use kelpie_holder::{HolderReport, ScrubReport};
 use kelpie_log::KeeperReport;
 use kelpie_node_api::{Advice, DiskLoad, DriveStatus, NodeMetrics, ScrubProgress, Traffic};
-use kelpie_peers::{Call, Kind};
+use kelpie_peers::{Call, Kind, Repeated};
 use kelpie_types::{LogId, NodeId};
 use serde::{Deserialize, Serialize};
 
@@ -158,7 +158,7 @@ impl Node {
         let is_expected = absent.is_empty() && self.peers.view().is_up(node);
         let patience = if is_expected { PATIENCE } else { SECOND_PATIENCE };
         self.peers
-            .call_repeatedly(node, Report { absent }, patience)
+            .call(node, Report { absent }.with(Repeated(patience)))
             .await
             .ok()
             .filter(NodeReport::is_plausible)
@@ -167,7 +167,7 @@ impl Node {
     /// For a question that has no need to end within a status's two seconds.
     pub(crate) async fn await_report(&self, node: NodeId, absent: Vec<NodeId>) -> Option<NodeReport> {
         self.peers
-            .call_repeatedly(node, Report { absent }, 2 * PATIENCE)
+            .call(node, Report { absent }.with(Repeated(2 * PATIENCE)))
             .await
             .ok()
             .filter(NodeReport::is_plausible)

@@ -12,6 +12,7 @@ use kelpie_membership::{Request, RequestError};
 use kelpie_node_api::{
     Error, Grant, Grantee, Protocol, Refusal, ReservationCommand, ReservedExport, Ticket, Token, check_name,
 };
+use kelpie_peers::{AnyWay, policy};
 use kelpie_types::{DiskId, NodeId};
 
 use crate::Node;
@@ -23,6 +24,8 @@ const OWNER_LENGTH_MAX: usize = 256;
 const PATH_LENGTH_MAX: usize = 107;
 const SOCKET_CALL_TIMEOUT: Duration = Duration::from_secs(8);
 const SILENCE: Duration = Duration::from_secs(1);
+
+policy!(CheckCustomersSocket, CheckSocket, UpdateSocket => AnyWay { timeout: SOCKET_CALL_TIMEOUT, silence: SILENCE });
 
 impl Node {
     pub(crate) async fn change_reservation(
@@ -186,12 +189,8 @@ impl Node {
         let Some(socket) = change.socket().cloned().map(Into::into) else { return Ok(()) };
         let (peers, check) = (&self.peers, CheckSocket { disk, socket });
         let reply = match prefix.filter(|_| peers.view().format >= GRANTS_FORMAT) {
-            Some(prefix) => {
-                peers
-                    .call_by_any_way(id, CheckCustomersSocket(check, prefix), SOCKET_CALL_TIMEOUT, SILENCE)
-                    .await
-            }
-            None => peers.call_by_any_way(id, check, SOCKET_CALL_TIMEOUT, SILENCE).await,
+            Some(prefix) => peers.call(id, CheckCustomersSocket(check, prefix)).await,
+            None => peers.call(id, check).await,
         };
         let verdict = reply.unwrap_or_else(|error| Err(format!("node {node} can't be asked: {error}")));
         verdict.map_err(|why| Refusal::BadSocket { why })
@@ -203,7 +202,7 @@ impl Node {
             && let Ok(id) = self.node_named(change.node())
         {
             let request = UpdateSocket { disk, released: None };
-            let _ = self.peers.call_by_any_way(id, request, SOCKET_CALL_TIMEOUT, SILENCE).await;
+            let _ = self.peers.call(id, request).await;
         }
     }
 
@@ -227,7 +226,7 @@ impl Node {
         let failure = async |node: String| {
             let Ok(id) = self.node_named(&node) else { return Some(node) };
             let request = UpdateSocket { disk, released: released_at(&node) };
-            let call = self.peers.call_by_any_way(id, request, SOCKET_CALL_TIMEOUT, SILENCE);
+            let call = self.peers.call(id, request);
             (call.await != Ok(true)).then_some(node)
         };
         join_all(nodes.into_iter().map(failure)).await.into_iter().flatten().collect()

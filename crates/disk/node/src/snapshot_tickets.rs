@@ -11,7 +11,7 @@ use std::time::Duration;
 use kelpie_gateway::Settle;
 use kelpie_inode::Errand;
 use kelpie_node_api::{Error, Grantee, PATIENCE, Refusal, Ticket};
-use kelpie_peers::{Call, Handling, Kind};
+use kelpie_peers::{AnyWay, Call, Handling, Kind, policy};
 use kelpie_types::{DiskId, NodeId};
 use serde::{Deserialize, Serialize};
 use tokio::sync::Mutex;
@@ -35,6 +35,8 @@ impl Call for ChangeSocketsByTicket {
     type Reply = Result<Option<String>, Error>;
 }
 
+policy!(ChangeSocketsByTicket, ChangeSnapshotSockets => AnyWay { timeout: PATIENCE, silence: SILENCE });
+
 impl ChangeSnapshotSockets {
     /// The disk's name, and the snapshot's.
     fn names(&self) -> Result<(&str, &str), Refusal> {
@@ -56,12 +58,10 @@ impl Node {
         let view = self.peers.view();
         let node = view.named(node).ok_or(Refusal::NoSuchNode)?.id;
         let reply = if view.format >= TICKET_FORMAT {
-            self.peers
-                .call_by_any_way(node, ChangeSocketsByTicket(change, ticket, asker), PATIENCE, SILENCE)
-                .await
+            self.peers.call(node, ChangeSocketsByTicket(change, ticket, asker)).await
         } else {
             self.spend_ticket(node, &change, ticket).await?;
-            self.peers.call_by_any_way(node, change, PATIENCE, SILENCE).await
+            self.peers.call(node, change).await
         };
         reply.map_err(|_| Error::Unknown)?
     }

@@ -14,7 +14,7 @@ use kelpie_holder::{Inspection, Loss, Unsure};
 use kelpie_inode::{Action, Checkpoint, Region, Unreadable};
 use kelpie_membership::Request;
 use kelpie_node_api::{Advice, Error, Health, Refusal};
-use kelpie_peers::{Call, Handling, Kind};
+use kelpie_peers::{Call, Handling, Kind, WhileAlive};
 use kelpie_types::{DiskId, LogId, NodeId, codec};
 use serde::{Deserialize, Serialize};
 
@@ -132,7 +132,12 @@ impl Node {
         let (patience, began) = (PATIENCE * (1 << findings.timeouts.min(DOUBLINGS_MAX)), self.rt().now());
         let calls = disks.into_iter().zip(nodes.iter().cycle()).map(async |(disk, node)| {
             let survey = Survey(DiskId(disk.id));
-            (disk, self.peers.call_while_alive(node.id, survey, patience, SILENCE).await)
+            (
+                disk,
+                self.peers
+                    .call(node.id, survey.with(WhileAlive { timeout: patience, silence: SILENCE }))
+                    .await,
+            )
         });
         let at_once = (nodes.len() * DISKS_PER_NODE).min(DISKS_AT_ONCE_MAX);
         let mut replies = stream::iter(calls).buffer_unordered(at_once);

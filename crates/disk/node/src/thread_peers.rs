@@ -8,10 +8,10 @@ use std::cell::RefCell;
 use std::rc::Rc;
 use std::sync::Arc;
 
-use kelpie_env::{Address, Congestion, Network, Remote, Rt};
+use kelpie_env::{Address, Network, Remote, Rt};
 use kelpie_epoch::{Epoch, View};
 use kelpie_membership::{Bulletin, Membership};
-use kelpie_peers::{Egress, LastAppend, Peers, Reachability};
+use kelpie_peers::{Congestion, Egress, LastAppend, Peers, Reachability};
 use kelpie_types::{EpochId, NodeId};
 use tokio::sync::watch;
 

@@ -12,7 +12,7 @@ use kelpie_node_api::{
     DiskUrl, Error, Grantee, PATIENCE, Refusal, Share, Shares, Token, UrlTemplate, VolumeInfo,
     check_export_name, parse_url_export,
 };
-use kelpie_peers::{Call, Handling, Kind};
+use kelpie_peers::{AnyWay, Call, Handling, Kind, policy};
 use kelpie_types::{DiskId, NodeId};
 use serde::{Deserialize, Serialize};
 
@@ -64,6 +64,8 @@ impl Call for MakeUrl {
     type Reply = Result<DiskUrl, Error>;
 }
 
+policy!(MakeUrl => AnyWay { timeout: PATIENCE, silence: SILENCE });
+
 #[derive(Clone, Serialize, Deserialize)]
 pub(crate) struct MakeUrlForToken(String, Grantee);
 
@@ -72,6 +74,8 @@ impl Call for MakeUrlForToken {
     const HANDLING: Handling = Handling::Cancellable;
     type Reply = Result<DiskUrl, Error>;
 }
+
+policy!(MakeUrlForToken => AnyWay { timeout: PATIENCE, silence: SILENCE });
 
 impl Urls {
     pub fn new(template: Option<UrlTemplate>) -> Self {
@@ -139,15 +143,13 @@ impl Node {
         };
         let reply = match grantee {
             Some(grantee) if view.format >= GRANTEE_FORMAT => {
-                self.peers
-                    .call_by_any_way(node, MakeUrlForToken(name.into(), grantee), PATIENCE, SILENCE)
-                    .await
+                self.peers.call(node, MakeUrlForToken(name.into(), grantee)).await
             }
             Some(Grantee { prefix: Some(_), .. }) => {
                 let why = "until `kelpie cluster upgrade`, a token with a prefix must ask that node itself for a URL";
                 return Err(Refusal::NotReady { why: why.into() }.into());
             }
-            _ => self.peers.call_by_any_way(node, MakeUrl(name.into()), PATIENCE, SILENCE).await,
+            _ => self.peers.call(node, MakeUrl(name.into())).await,
         };
         reply.map_err(|_| Error::Unavailable)?
     }

@@ -14,7 +14,7 @@ use kelpie_env::{Instant, Signal};
 use kelpie_epoch::State;
 use kelpie_inode::{Sampling, may_have_orphans};
 use kelpie_node_api::{DiskFilter, DiskSummary, DiskUsage, Error, UsageMode};
-use kelpie_peers::{Call, Handling, Kind, Peers};
+use kelpie_peers::{Call, Handling, Kind, Peers, WhileAlive, policy};
 use kelpie_types::{Branch, DiskId, LogId, NodeId, Position};
 use serde::{Deserialize, Serialize};
 
@@ -56,6 +56,8 @@ impl Call for MeasureDisks {
             && self.disks.iter().all(|&(it, _)| LogId::from(it).disk().is_some())
     }
 }
+
+policy!(MeasureDisks => WhileAlive { timeout: MEASURE_TIMEOUT, silence: SILENCE_TIMEOUT });
 
 #[derive(Default)]
 pub(crate) struct UsageCache {
@@ -102,7 +104,7 @@ impl UsageCache {
         let nodes: Vec<_> = [peers.me()].into_iter().chain(others).collect();
         let calls = due.chunks(DISKS_PER_CALL).zip(nodes.iter().cycle()).map(async |(disks, &node)| {
             let request = MeasureDisks { disks: disks.into(), is_exact };
-            let call = |node| peers.call_while_alive(node, request.clone(), MEASURE_TIMEOUT, SILENCE_TIMEOUT);
+            let call = |node| peers.call(node, request.clone());
             let mut found = match call(node).await {
                 Ok(found) => found.into_iter(),
                 Err(_) => call(peers.me()).await.unwrap_or_default().into_iter(),

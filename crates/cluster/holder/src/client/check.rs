@@ -8,17 +8,17 @@ use std::time::Duration;
 use futures::{StreamExt, stream};
 use kelpie_drives::Presence;
 use kelpie_epoch::{Member, State, View};
-use kelpie_peers::CallError;
+use kelpie_peers::{Call, CallError, Once, ProbeStore};
 use kelpie_types::{COPIES, Coverage, NodeId, ObjectId, Position};
 
 use super::inspect::Versions;
 use super::{Loss, Objects, Unsure};
 use crate::messages::{
-    INSPECTIONS_PER_MESSAGE, Inspect, ProbeStore, Reading, VERIFICATIONS_PER_MESSAGE, Verified, Verify,
+    INSPECTIONS_PER_MESSAGE, Inspect, Reading, VERIFICATIONS_PER_MESSAGE, Verified, Verify,
 };
+use crate::policies::CHECK;
 
 pub(super) const HOMES_AT_ONCE: usize = 64;
-const CALL_TIMEOUT: Duration = Duration::from_secs(60);
 const SILENCE_TIMEOUT: Duration = Duration::from_secs(2);
 /// A store that keeps a probe waiting for longer is busy.
 const PROMPT: Duration = Duration::from_millis(250);
@@ -131,7 +131,8 @@ impl Objects {
     /// Whether the node answers, and yet would keep a copy waiting for its drive.
     pub async fn is_store_busy(&self, node: NodeId) -> bool {
         let began = self.peers.rt().now();
-        let answer = self.peers.call(node, ProbeStore { write_time_max: PROMPT }, SILENCE_TIMEOUT).await;
+        let answer =
+            self.peers.call(node, ProbeStore { write_time_max: PROMPT }.with(Once(SILENCE_TIMEOUT))).await;
         answer.is_ok_and(|is_prompt| !is_prompt || self.peers.rt().now() - began > PROMPT)
     }
 
@@ -268,10 +269,10 @@ impl Objects {
         let first = |count: usize| objects[..count.min(objects.len())].to_vec();
         let Some(reading) = reading else {
             let inspect = Inspect { objects: first(INSPECTIONS_PER_MESSAGE) };
-            let reply = self.peers.call_by_any_way(home, inspect, CALL_TIMEOUT, SILENCE_TIMEOUT).await?;
+            let reply = self.peers.call(home, inspect.with(CHECK)).await?;
             return Ok(Verified { copies: reply.copies, bytes_read: 0 });
         };
         let verify = Verify { objects: first(VERIFICATIONS_PER_MESSAGE), reading };
-        self.peers.call_by_any_way(home, verify, CALL_TIMEOUT, SILENCE_TIMEOUT).await
+        self.peers.call(home, verify).await
     }
 }

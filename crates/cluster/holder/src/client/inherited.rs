@@ -4,13 +4,15 @@ use std::cell::Cell;
 use std::collections::BTreeMap;
 
 use futures::future::join_all;
+use kelpie_peers::Call;
 use kelpie_types::{
     Block, BlockData, BlockMask, Change, Content, NodeId, ObjectId, Origin, Position, fingerprint,
 };
 
-use super::{Objects, PATIENCE, SILENCE};
+use super::Objects;
 use crate::NEAR_NODES;
 use crate::messages::{Inspect, LacksBlocks, ListSlot, RESEND_BLOCKS, Resend};
+use crate::policies::HINT;
 
 /// The references to one staged object whose bytes are yet to be found, in index order.
 type Missing<'a> = Vec<&'a mut Block>;
@@ -152,7 +154,7 @@ impl Objects {
     ) -> Search {
         let list = async |&node| {
             let request = ListSlot(object.disk, object.slot);
-            Some((node, self.peers.call_while_alive(node, request, PATIENCE, SILENCE).await.ok()?))
+            Some((node, self.peers.call(node, request).await.ok()?))
         };
         let lists: Vec<_> = join_all(nodes.iter().map(list)).await.into_iter().flatten().collect();
         let mut search = Search { answered: lists.len(), ..Search::default() };
@@ -240,7 +242,7 @@ impl Objects {
     /// Whether an operator has accepted a loss, and every member says that it has no copy.
     pub async fn is_gone_for_good(&self, object: ObjectId) -> bool {
         let lacks = async |node| {
-            let reply = self.peers.call(node, Inspect::look_up(object), SILENCE).await;
+            let reply = self.peers.call(node, Inspect::look_up(object).with(HINT)).await;
             reply.is_ok_and(|reply| reply.proves_absence())
         };
         self.is_lacked_for_good(lacks).await
@@ -288,7 +290,7 @@ impl Objects {
     async fn all_lack(&self, nodes: &[NodeId], object: ObjectId, blocks: &[(u16, Position)]) -> bool {
         let lacks = async |&node| {
             let request = LacksBlocks { object, blocks: blocks.to_vec() };
-            matches!(self.peers.call_while_alive(node, request, PATIENCE, SILENCE).await, Ok(true))
+            matches!(self.peers.call(node, request).await, Ok(true))
         };
         !join_all(nodes.iter().map(lacks)).await.contains(&false)
     }
@@ -304,7 +306,7 @@ impl Objects {
         let mut answered = 0;
         for &node in nodes {
             let resend = Resend { object, blocks: wanted.iter().map(|it| (it.index, it.position)).collect() };
-            let Ok(blocks) = self.peers.call_while_alive(node, resend, PATIENCE, SILENCE).await else {
+            let Ok(blocks) = self.peers.call(node, resend).await else {
                 continue;
             };
             answered += 1;

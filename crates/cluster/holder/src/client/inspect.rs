@@ -7,7 +7,7 @@ use futures::{StreamExt, stream};
 use kelpie_store::CopyInfo;
 use kelpie_types::{BlockMask, COPIES, NodeId, ObjectId, Pin, Position};
 
-use super::{Objects, PATIENCE, SILENCE};
+use super::Objects;
 use crate::NEAR_NODES;
 use crate::messages::{Dispute, Doubt, INSPECTIONS_PER_MESSAGE, Inspect, Missed, Outrun};
 
@@ -55,9 +55,8 @@ impl Objects {
             let messages = by_home.iter().flat_map(|(&home, objects)| {
                 objects.chunks(INSPECTIONS_PER_MESSAGE).map(move |objects| (home, objects.to_vec()))
             });
-            let calls = stream::iter(messages).map(|(home, objects)| {
-                self.peers.call_while_alive(home, Inspect { objects }, PATIENCE, SILENCE)
-            });
+            let calls =
+                stream::iter(messages).map(|(home, objects)| self.peers.call(home, Inspect { objects }));
             let mut replies = calls.buffer_unordered(CALLS_AT_ONCE);
             while let Some(reply) = replies.next().await {
                 for copy in reply.unwrap_or_default().held() {
@@ -72,9 +71,12 @@ impl Objects {
 
     /// Whether some home has replaced a pinned block by a later one. `None` if none answers.
     pub async fn is_outrun(&self, object: ObjectId, pins: &[Pin]) -> Option<bool> {
-        let calls = self.peers.view().homes(object.partition()).into_iter().map(|home| {
-            self.peers.call_while_alive(home, Outrun { object, pins: pins.to_vec() }, PATIENCE, SILENCE)
-        });
+        let calls = self
+            .peers
+            .view()
+            .homes(object.partition())
+            .into_iter()
+            .map(|home| self.peers.call(home, Outrun { object, pins: pins.to_vec() }));
         join_all(calls).await.into_iter().flatten().max()
     }
 
@@ -82,12 +84,12 @@ impl Objects {
     pub async fn is_surely_outrun(&self, object: ObjectId, pins: &[Pin]) -> Option<bool> {
         let ask = async |home| {
             let missed = Missed { object, pins: pins.to_vec(), counts_gone: true };
-            let missed = self.peers.call_while_alive(home, missed, PATIENCE, SILENCE).await.ok()?;
+            let missed = self.peers.call(home, missed).await.ok()?;
             if missed.as_ref().is_some_and(|missed| missed.iter().all(BlockMask::is_empty)) {
                 return Some(false);
             }
             let outrun = Outrun { object, pins: pins.to_vec() };
-            let is_outrun = self.peers.call_while_alive(home, outrun, PATIENCE, SILENCE).await.ok()?;
+            let is_outrun = self.peers.call(home, outrun).await.ok()?;
             (is_outrun || missed.is_some()).then_some(is_outrun)
         };
         let answers = join_all(self.peers.view().homes(object.partition()).into_iter().map(ask)).await;
@@ -98,7 +100,7 @@ impl Objects {
     pub async fn homes_differ(&self, object: ObjectId, pins: &[Pin]) -> bool {
         let calls = self.peers.view().homes(object.partition()).into_iter().map(|home| {
             let missed = Missed { object, pins: pins.to_vec(), counts_gone: true };
-            self.peers.call_while_alive(home, missed, PATIENCE, SILENCE)
+            self.peers.call(home, missed)
         });
         let answers: Vec<_> = join_all(calls).await.into_iter().flatten().flatten().collect();
         answers.iter().any(|missed| *missed != answers[0])
@@ -107,16 +109,13 @@ impl Objects {
     /// Has the nodes that are likely to have copies give the homes every block that those have replaced.
     pub async fn dispute(&self, object: ObjectId) {
         let nodes = self.peers.view().first_up(object.partition(), NEAR_NODES);
-        let ask = |node| self.peers.call_while_alive(node, Dispute(object), PATIENCE, SILENCE);
+        let ask = |node| self.peers.call(node, Dispute(object));
         join_all(nodes.into_iter().map(ask)).await;
     }
 
     /// Has the object's holders, and the nodes next in line, make sure that its homes have all they have.
     pub async fn prompt_recovery(&self, object: ObjectId) {
         let nodes = self.peers.view().first_up(object.partition(), NEAR_NODES);
-        join_all(
-            nodes.into_iter().map(|node| self.peers.call(node, Doubt(vec![object.partition()]), SILENCE)),
-        )
-        .await;
+        join_all(nodes.into_iter().map(|node| self.peers.call(node, Doubt(vec![object.partition()])))).await;
     }
 }

@@ -17,9 +17,9 @@ use kelpie_store::CopyDamage;
 use kelpie_types::{COPIES, Coverage, DiskId, NodeId, ObjectId, Position};
 use serde::{Deserialize, Serialize};
 
+use super::Objects;
 use super::check::HOMES_AT_ONCE;
 use super::inspect::{CALLS_AT_ONCE, Versions};
-use super::{Objects, PATIENCE, SILENCE};
 use crate::damage::{joint_coverage, joint_damage};
 use crate::messages::{INSPECTIONS_PER_MESSAGE, Inspect, ListSlot, Reading};
 
@@ -159,7 +159,7 @@ impl Objects {
         nodes: &[NodeId],
     ) -> Vec<(ObjectId, Position)> {
         let inspect = Inspect { objects: objects.iter().map(|&(object, _)| object).collect() };
-        let ask = |&node| self.peers.call_while_alive(node, inspect.clone(), PATIENCE, SILENCE);
+        let ask = |&node| self.peers.call(node, inspect.clone());
         let mut replies = stream::iter(nodes).map(ask).buffer_unordered(CALLS_AT_ONCE);
         let mut found = BTreeMap::<ObjectId, Coverage>::new();
         while let Some(reply) = replies.next().await {
@@ -179,7 +179,7 @@ impl Objects {
         nodes: &[NodeId],
     ) -> Vec<ObjectId> {
         let ObjectId { disk, slot, .. } = objects[0].0;
-        let ask = |&node| self.peers.call_while_alive(node, ListSlot(disk, slot), PATIENCE, SILENCE);
+        let ask = |&node| self.peers.call(node, ListSlot(disk, slot));
         let replies = stream::iter(nodes).map(ask).buffer_unordered(CALLS_AT_ONCE);
         let copies = replies.map(Result::unwrap_or_default).concat().await;
         let lost = objects.iter().filter(|&&(object, version)| !needs.is_met(object, version, &copies));

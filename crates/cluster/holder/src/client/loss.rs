@@ -7,7 +7,7 @@ use kelpie_drives::Presence;
 use kelpie_peers::CallError;
 use kelpie_types::{BlockMask, Coverage, NodeId, ObjectId, Pin, Position};
 
-use super::{Objects, PATIENCE, SILENCE};
+use super::Objects;
 use crate::messages::{Inspect, ListPieces, Missed, Unwritten, Wanted};
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -65,7 +65,7 @@ impl Objects {
         let (homes, others): (Vec<_>, Vec<_>) = members.partition(|node| all_homes.contains(node));
         let ask = |&node| {
             let request = Missed { object, pins: pins.clone(), counts_gone };
-            self.peers.call_while_alive(node, request, PATIENCE, SILENCE)
+            self.peers.call(node, request)
         };
         let mut lost: Vec<_> = pins.iter().map(|pin| pin.blocks.clone()).collect();
         let (mut remains, mut unsure) = (Remains::default(), None);
@@ -109,7 +109,7 @@ impl Objects {
         lost: &mut [BlockMask],
         nodes: &[NodeId],
     ) -> Result<(), CallError> {
-        let list = |&node| self.peers.call_while_alive(node, ListPieces(object), PATIENCE, SILENCE);
+        let list = |&node| self.peers.call(node, ListPieces(object));
         let pieces = try_join_all(nodes.iter().map(list)).await?;
         if pieces.iter().flatten().all(Coverage::is_whole) {
             return Ok(());
@@ -121,16 +121,13 @@ impl Objects {
                 for (&node, _) in nodes.iter().zip(&pieces).filter(|(_, pieces)| covers(pieces)) {
                     let pins = vec![Pin { version, blocks: blocks.clone() }];
                     let missed = Missed { object, pins, counts_gone: true };
-                    if let Some([missed]) =
-                        self.peers.call_while_alive(node, missed, PATIENCE, SILENCE).await?.as_deref()
-                    {
+                    if let Some([missed]) = self.peers.call(node, missed).await?.as_deref() {
                         let mut served = blocks.clone();
                         served.subtract(missed);
                         lost.subtract(&served);
                     }
                     let unwritten = Unwritten(Wanted { object, version, blocks: blocks.clone() });
-                    if let Some((since, older)) =
-                        self.peers.call_while_alive(node, unwritten, PATIENCE, SILENCE).await?
+                    if let Some((since, older)) = self.peers.call(node, unwritten).await?
                         && since < version
                         && !older.is_empty()
                     {
@@ -146,7 +143,7 @@ impl Objects {
     /// if some member doesn't answer.
     pub async fn is_covered_in_pieces(&self, object: ObjectId, version: Position) -> Option<bool> {
         let view = self.peers.view();
-        let ask = |node| self.peers.call_while_alive(node, ListPieces(object), PATIENCE, SILENCE);
+        let ask = |node| self.peers.call(node, ListPieces(object));
         let mut joint = Coverage::default();
         // The homes again, since a patch that has just left the others has gone there.
         for nodes in [view.members.iter().map(|it| it.id).collect(), view.homes(object.partition())] {
@@ -158,7 +155,7 @@ impl Objects {
     }
 
     async fn why_unsure(&self, node: NodeId, object: ObjectId) -> Unsure {
-        match self.peers.call_while_alive(node, Inspect::look_up(object), PATIENCE, SILENCE).await {
+        match self.peers.call(node, Inspect::look_up(object)).await {
             Ok(reply) if reply.copies == [Presence::Unknown] => Unsure::Drive,
             Ok(_) => Unsure::Damage,
             Err(_) => Unsure::NoAnswer,

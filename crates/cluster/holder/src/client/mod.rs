@@ -4,7 +4,6 @@ mod check;
 mod inherited;
 mod inspect;
 mod last_copies;
-mod lateness;
 mod loss;
 mod ranking;
 mod read;
@@ -15,9 +14,9 @@ mod together;
 mod unchanged;
 mod write_back;
 
+use std::cell::Cell;
 use std::collections::BTreeMap;
 use std::rc::Rc;
-use std::time::Duration;
 
 pub use check::{Fault, Inspection, Inspections};
 use futures::{StreamExt, stream};
@@ -25,7 +24,6 @@ use kelpie_epoch::State;
 use kelpie_peers::Peers;
 use kelpie_types::{NodeId, ObjectId, Position, codec};
 pub use last_copies::{Needs, StagedWrite};
-use lateness::Lateness;
 pub use loss::{Loss, Needed, Remains, Unsure};
 pub use read::ReadError;
 use reader::Reader;
@@ -34,8 +32,6 @@ pub use write_back::{StoreError, Terms, Urgency};
 
 use crate::messages::{Free, Garbage};
 
-const PATIENCE: Duration = Duration::from_secs(10);
-const SILENCE: Duration = Duration::from_secs(1);
 /// What an entry of a `Free` costs its holder besides its bytes: a block map to load and perhaps rewrite.
 const FREE_OVERHEAD: usize = 2 << 10;
 const NODES_AT_ONCE: usize = 32;
@@ -43,21 +39,18 @@ const NODES_AT_ONCE: usize = 32;
 #[derive(Clone)]
 pub struct Objects {
     peers: Peers,
-    lateness: Rc<Lateness>,
     reader: Rc<Reader>,
-    hedging: Rc<stage::Hedging>,
+    hedged_stagings: Rc<Cell<u64>>,
     outbox: Rc<stage::Outbox>,
     gathered: Rc<together::Gathered>,
 }
 
 impl Objects {
     pub fn new(peers: Peers) -> Self {
-        let lateness = Lateness::new(peers.clone());
         Self {
-            reader: Reader::new(peers.clone(), lateness.clone()),
-            lateness,
+            reader: Reader::new(peers.clone()),
             peers,
-            hedging: Rc::default(),
+            hedged_stagings: Rc::default(),
             outbox: Rc::default(),
             gathered: Rc::default(),
         }
@@ -65,12 +58,12 @@ impl Objects {
 
     /// Whether a holder has been late with this node's writes, and has yet to show that it is prompt again.
     pub fn is_late(&self, node: NodeId) -> bool {
-        self.lateness.is_suspect(node)
+        self.peers.stores().is_suspect(node)
     }
 
     /// How often a holder was late with a staged write, and a stand-in was asked.
     pub fn hedged_stagings(&self) -> u64 {
-        self.hedging.count.get()
+        self.hedged_stagings.get()
     }
 
     /// How often a holder was late with a read, and another was asked.
@@ -112,7 +105,7 @@ impl Objects {
     async fn free_on(&self, node: NodeId, garbage: Vec<&Garbage>) {
         for garbage in self.peers.batches(&garbage, |garbage| FREE_OVERHEAD + codec::size(garbage)) {
             let free = Free(garbage.iter().copied().cloned().collect());
-            if self.peers.call_while_alive(node, free, PATIENCE, SILENCE).await.is_err() {
+            if self.peers.call(node, free).await.is_err() {
                 break;
             }
         }

@@ -4,12 +4,14 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use kelpie_epoch::{Nodes, State};
+use kelpie_peers::{Call, Once};
 use kelpie_types::{BlockData, BlockMask, Coverage, NodeId, ObjectId, Position};
 
+use super::Objects;
 use super::reader::{READ_TIMEOUT, Sources};
-use super::{Objects, PATIENCE, SILENCE};
 use crate::NEAR_NODES;
 use crate::messages::{Fetch, ListPieces, Unwritten, Wanted};
+use crate::policies::FOREGROUND;
 
 const SEARCH_PATIENCE: Duration = Duration::from_millis(500);
 
@@ -139,7 +141,7 @@ impl Objects {
         sources: &[NodeId],
     ) -> Result<(Position, BlockMask), ReadError> {
         for &source in sources {
-            let reply = self.peers.call(source, Unwritten(wanted.clone()), READ_TIMEOUT).await;
+            let reply = self.peers.call(source, Unwritten(wanted.clone()).with(Once(READ_TIMEOUT))).await;
             if let Some(answer) = reply.ok().flatten().filter(|&(since, _)| since < wanted.version) {
                 return Ok(answer);
             }
@@ -157,7 +159,7 @@ impl Objects {
         let (target, _) = copies.remove(0);
         for (source, coverage) in copies.into_iter().filter(|&(source, _)| source != target) {
             let fetch = Fetch { object: wanted.object, coverage, source, urgent: true };
-            let _ = self.peers.call_while_alive(target, fetch, PATIENCE, SILENCE).await;
+            let _ = self.peers.call(target, fetch.with(FOREGROUND)).await;
         }
         self.reader.read(wanted, Sources::InOrder([target].into_iter().collect())).await
     }
@@ -169,7 +171,7 @@ impl Objects {
         nodes: &[NodeId],
     ) -> (Vec<(NodeId, Coverage)>, usize) {
         let calls = nodes.iter().map(async |&node| {
-            let pieces = self.peers.call(node, ListPieces(object), SEARCH_PATIENCE).await.ok()?;
+            let pieces = self.peers.call(node, ListPieces(object).with(Once(SEARCH_PATIENCE))).await.ok()?;
             Some(pieces.into_iter().map(move |coverage| (node, coverage)))
         });
         let answers: Vec<_> = futures::future::join_all(calls).await.into_iter().flatten().collect();

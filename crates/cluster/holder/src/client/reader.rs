@@ -12,12 +12,11 @@ use std::time::Duration;
 
 use kelpie_env::yield_now;
 use kelpie_epoch::Nodes;
-use kelpie_peers::Peers;
+use kelpie_peers::{Call, Hedge, Once, Peers};
 use kelpie_types::{BlockData, NodeId};
 
 use super::ReadError;
-use super::lateness::Lateness;
-use super::ranking::{HEDGE_MAX, Probation, QUEUEING_MAX, Ranking};
+use super::ranking::{QUEUEING_MAX, Ranking};
 use crate::messages::{Read, SHARED_BLOCKS_MAX, Wanted};
 
 /// How long the last holder to be asked is waited for before looking elsewhere.
@@ -35,13 +34,11 @@ type Outcome = Result<Vec<BlockData>, ReadError>;
 
 pub(super) struct Reader {
     peers: Peers,
-    lateness: Rc<Lateness>,
     /// The reads that are about to be sent, to their first node or their next.
     queue: RefCell<Vec<Weak<Request>>>,
     under_way: Cell<usize>,
     blocks_under_way: Cell<usize>,
     hedged_blocks: Cell<usize>,
-    probation: Probation,
     hedged_reads: Cell<u64>,
 }
 
@@ -81,18 +78,9 @@ struct Batch {
 }
 
 impl Reader {
-    pub fn new(peers: Peers, lateness: Rc<Lateness>) -> Rc<Self> {
-        let (queue, under_way, blocks_under_way, hedged_blocks, probation, hedged_reads) = Default::default();
-        Rc::new(Self {
-            peers,
-            lateness,
-            queue,
-            under_way,
-            blocks_under_way,
-            hedged_blocks,
-            probation,
-            hedged_reads,
-        })
+    pub fn new(peers: Peers) -> Rc<Self> {
+        let (queue, under_way, blocks_under_way, hedged_blocks, hedged_reads) = Default::default();
+        Rc::new(Self { peers, queue, under_way, blocks_under_way, hedged_blocks, hedged_reads })
     }
 
     pub fn hedged_reads(&self) -> u64 {
@@ -139,7 +127,7 @@ impl Reader {
     }
 
     fn dispatch(self: &Rc<Self>, requests: Vec<Weak<Request>>) {
-        let mut ranking = Ranking::new(&self.peers, &self.lateness, self.under_way.get());
+        let mut ranking = Ranking::new(&self.peers, self.under_way.get());
         let mut batches: Vec<Batch> = Vec::new();
         for request in waiting(&requests) {
             let mut untried = match request.untried.replace(Sources::Holders) {
@@ -154,8 +142,8 @@ impl Reader {
                 Batch::add(&mut batches, node, &request, queueing);
                 // If all of them are on probation or behind, asking them all would only add to their load.
                 let has_better =
-                    queueing.is_zero() && untried.iter().any(|&other| !self.probation.has(other));
-                if !(has_better && self.probation.has(node) && request.claim_hedge()) {
+                    queueing.is_zero() && untried.iter().any(|&other| !self.peers.is_on_probation(other));
+                if !(has_better && self.peers.is_on_probation(node) && request.claim_hedge()) {
                     break;
                 }
             }
@@ -178,7 +166,7 @@ impl Reader {
         let (this, began) = (self.clone(), self.peers.rt().now());
         let transfer =
             (TIME_PER_BLOCK * self.blocks_under_way.get().saturating_sub(blocks) as u32).min(QUEUEING_MAX);
-        let call = self.peers.call(node, Read(message), READ_TIMEOUT + queueing.max(transfer));
+        let call = self.peers.call(node, Read(message).with(Once(READ_TIMEOUT + queueing.max(transfer))));
         self.peers.rt().spawn(async move {
             let (rt, mut call) = (this.peers.rt(), pin!(call));
             let is_overtaken = || waiting(&requests).next().is_none();
@@ -189,12 +177,12 @@ impl Reader {
             }
             // Even once others have served its reads, it is given a while to show how slow its holder is.
             while reply.is_err() {
-                reply = rt.timeout(HEDGE_MAX, call.as_mut()).await;
+                reply = rt.timeout(Hedge::MAX, call.as_mut()).await;
                 if is_overtaken() {
                     break;
                 }
             }
-            this.probation.record(node, blocks, rt.now() - began, is_overtaken());
+            this.peers.note_read(node, blocks, rt.now() - began, is_overtaken());
             let mut answers = reply.into_iter().flatten().flatten();
             for request in &requests {
                 this.take_answer(request, answers.next()).await;

@@ -2,7 +2,7 @@
 //!
 //! Any three of an object's holders and their first stand-ins will do, so a late one costs a few milliseconds.
 
-use std::cell::{Cell, RefCell};
+use std::cell::RefCell;
 use std::collections::BTreeMap;
 use std::rc::Rc;
 use std::time::Duration;
@@ -10,58 +10,22 @@ use std::time::Duration;
 use kelpie_env::sabotage::{Rule, broken};
 use kelpie_env::{Instant, Lane};
 use kelpie_epoch::Nodes;
-use kelpie_peers::Permit;
+use kelpie_peers::{Permit, Stores};
 use kelpie_types::{BLOCK_SIZE, COPIES, NodeId};
 
-use super::lateness::{PING_INTERVAL, Typical};
 use super::{Objects, Staging};
 use crate::STAGING_NODES;
 use crate::messages::Stage;
 
-/// The last copy is late after this many times its usual lag behind the second.
-const HEDGE_FACTOR: u32 = 4;
-const HEDGE_MIN: Duration = Duration::from_millis(2);
-/// Early hedges may add one byte for this many staged, and save up this much. Where holders' times vary widely
-/// they would otherwise add load just when there is too much.
-const BYTES_PER_HEDGED_BYTE: usize = 32;
-const HEDGE_CREDIT_MAX: usize = 8 << 20;
 /// A node that has answered nothing for this long isn't tried. With too few others, the log is used instead.
 const SILENCE_MAX: Duration = Duration::from_millis(60);
 /// The same goes for one that has been late for this long.
 const LATENESS_MAX: Duration = Duration::from_millis(250);
 /// How long the nodes that were asked are waited for, once there is nobody else to ask.
 const LAST_WAIT: Duration = Duration::from_millis(250);
-const CALL_TIMEOUT: Duration = Duration::from_secs(4);
 
 /// The copies that are about to be sent, by their lane, their node and the epoch that chose it.
 pub(super) type Outbox = RefCell<BTreeMap<(Lane, NodeId, u64), Vec<Rc<Staging>>>>;
-
-/// Decides when a write that has two copies stops waiting for the third.
-#[derive(Default)]
-pub(super) struct Hedging {
-    /// How long after the second copy the third is stored.
-    lag: Typical,
-    /// The bytes hedged that later writes have yet to make up for.
-    debt: Cell<usize>,
-    pub count: Cell<u64>,
-}
-
-impl Hedging {
-    /// The second copy `took` this long. Queues that made two holders slow have likely made the third slow too.
-    fn delay(&self, took: Duration) -> Option<Duration> {
-        let usual_lag = self.lag.get().unwrap_or_default();
-        (self.debt.get() < HEDGE_CREDIT_MAX).then(|| (usual_lag * HEDGE_FACTOR).max(took).max(HEDGE_MIN))
-    }
-
-    fn note_write(&self, bytes: usize) {
-        self.debt.update(|debt| debt.saturating_sub(bytes / BYTES_PER_HEDGED_BYTE));
-    }
-
-    fn note_hedge(&self, bytes: usize) {
-        self.debt.update(|debt| (debt + bytes).min(HEDGE_CREDIT_MAX + bytes));
-        self.count.update(|count| count + 1);
-    }
-}
 
 impl Objects {
     /// Stores a staged object on three hosts, and says whether that worked.
@@ -71,7 +35,7 @@ impl Objects {
         let mut untried = self.prompt_first(&nodes).into_iter();
         let needed = if broken(Rule::StageOnOneCopy) { 1 } else { COPIES };
         let bytes = staging.blocks() * BLOCK_SIZE;
-        self.hedging.note_write(bytes);
+        self.peers.note_staged_write(bytes);
         // The calls that aren't overdue yet, and when each was made.
         let mut awaited: Vec<(NodeId, Instant)> = Vec::new();
         let (began, mut second_copy_at) = (rt.now(), None);
@@ -86,14 +50,14 @@ impl Objects {
             let has_stand_in = untried.len() > 0;
             let hedge_at = |sent_at: Instant| {
                 let at: Instant = second_copy_at.filter(|_| has_stand_in)?;
-                Some(sent_at.max(at) + self.hedging.delay(at - began)?)
+                Some(sent_at.max(at) + self.peers.hedge_last_copy_after(at - began)?)
             };
             let next_look = match awaited.first() {
                 Some(&(_, sent_at)) => {
-                    let next_ping = rt.now() + PING_INTERVAL.max((rt.now() - began) / 8);
+                    let next_ping = rt.now() + Stores::LOOK_INTERVAL.max((rt.now() - began) / 8);
                     hedge_at(sent_at).map_or(next_ping, |at| at.min(next_ping))
                 }
-                None => rt.now() + self.lateness.overdue_after() + LAST_WAIT,
+                None => rt.now() + self.peers.stores().overdue_after() + LAST_WAIT,
             };
             let timed_out = rt.deadline(next_look, staging.answered.notified()).await.is_err();
             if timed_out && awaited.is_empty() {
@@ -103,18 +67,19 @@ impl Objects {
             let is_overdue = |&mut (node, sent_at): &mut (NodeId, Instant)| {
                 timed_out
                     && (hedge_at(sent_at).is_some_and(|at| at <= rt.now())
-                        || self.lateness.is_overdue(node, sent_at))
+                        || self.peers.stores().is_overdue(node, sent_at))
             };
             for (node, _) in awaited.extract_if(.., is_overdue) {
-                self.lateness.suspect(node);
+                self.peers.stores().suspect(node);
                 if has_stand_in {
-                    self.hedging.note_hedge(bytes);
+                    self.peers.note_hedged_write(bytes);
+                    self.hedged_stagings.update(|count| count + 1);
                 }
             }
             second_copy_at = second_copy_at.or((staging.copies() >= COPIES - 1).then(|| rt.now()));
         }
         if let Some(at) = second_copy_at {
-            self.hedging.lag.record(rt.now() - at);
+            self.peers.note_last_copy(rt.now() - at);
         }
         if staging.copies() >= needed {
             permit.delivered(rt.now());
@@ -127,7 +92,7 @@ impl Objects {
     fn prompt_first(&self, nodes: &Nodes) -> Nodes {
         let mut nodes = nodes.clone();
         nodes.retain(|&mut node| {
-            self.peers.silence(node) < SILENCE_MAX && self.lateness.late_for(node) < LATENESS_MAX
+            self.peers.silence(node) < SILENCE_MAX && self.peers.stores().late_for(node) < LATENESS_MAX
         });
         nodes.sort_by_key(|&node| self.is_late(node));
         nodes
@@ -154,15 +119,15 @@ impl Objects {
     /// The call outlives the writes that stop waiting for it. So a holder that was only a little late
     /// still gets its copies, and write-back needn't send it the bytes again.
     fn send_batch(&self, lane: Lane, node: NodeId, epoch: u64, batch: Vec<Rc<Staging>>) {
-        let (lateness, sent_at) = (self.lateness.clone(), self.peers.rt().now());
+        let (stores, sent_at) = (self.peers.stores(), self.peers.rt().now());
         let changes = batch.iter().map(|staging| staging.change.clone()).collect();
-        let call = self.peers.call(node, Stage { epoch, lane, changes }, CALL_TIMEOUT);
+        let call = self.peers.call(node, Stage { epoch, lane, changes });
         self.peers.rt().spawn(async move {
             let reply = call.await;
             match reply {
-                Ok(Ok(())) => lateness.note_stored(node, sent_at),
+                Ok(Ok(())) => stores.note_stored(node, sent_at),
                 Ok(Err(_)) => {}
-                Err(_) => lateness.suspect(node),
+                Err(_) => stores.suspect(node),
             }
             batch.iter().for_each(|staging| staging.note_answer(node, reply == Ok(Ok(()))));
         });

@@ -10,7 +10,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use kelpie_env::Pacer;
-use kelpie_peers::Transfer;
+use kelpie_peers::{Call, Transfer, Untimed};
 use kelpie_store::Space;
 use kelpie_types::{Change, NodeId};
 use tokio::sync::oneshot;
@@ -64,9 +64,9 @@ impl Objects {
         let disk = parts[0].change.object.disk;
         let room = self.peers.egress().admit(self.peers.rt(), Transfer::WriteBack, disk, weight).await;
         let changes = parts.iter().map(|part| part.change.clone()).collect();
-        let limit = PATIENCE + self.peers.slack_for(node);
+        let limit = self.peers.timeout_for(node, PATIENCE);
         let mut call =
-            pin!(self.peers.call_untimed(node, Merge { epoch, changes, space: Space::Normal }, limit));
+            pin!(self.peers.call(node, Merge { epoch, changes, space: Space::Normal }.with(Untimed(limit))));
         let prompt_reply = self.peers.rt().timeout(SILENCE, &mut call).await;
         // Write-back to other nodes mustn't wait for this one.
         drop(room);

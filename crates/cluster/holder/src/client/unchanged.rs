@@ -1,14 +1,10 @@
 //! Which blocks of an object are the same at two of its versions.
 
-use std::time::Duration;
-
 use kelpie_types::{BlockMask, ObjectId, Position};
 
 use super::Objects;
 use crate::messages::{Unchanged, Wanted};
 
-/// After this the next holder is asked.
-const UNCHANGED_TIMEOUT: Duration = Duration::from_secs(1);
 const BLOCKS_PER_COMPARISON: usize = 64;
 
 impl Objects {
@@ -27,7 +23,7 @@ impl Objects {
         for node in holders {
             let wanted = Wanted { object, version: later, blocks: blocks.clone() };
             let request = Unchanged { wanted, since: earlier };
-            if let Ok(Some(unchanged)) = self.peers.call(node, request, UNCHANGED_TIMEOUT).await {
+            if let Ok(Some(unchanged)) = self.peers.call(node, request).await {
                 return unchanged;
             }
         }

@@ -10,7 +10,7 @@ use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 use kelpie_env::sabotage::{Rule, broken};
 use kelpie_env::{Instant, Pacer, Rt, YieldBudget, race};
 use kelpie_epoch::{Nodes, View};
-use kelpie_peers::{Permit, Transfer};
+use kelpie_peers::{Call, Once, Permit, Transfer, Untimed};
 use kelpie_store::Space;
 use kelpie_types::{COPIES, Change, DiskId, NodeId, Partition};
 use tokio::sync::Mutex;
@@ -233,7 +233,7 @@ impl Objects {
     }
 
     fn is_silent(&self, node: NodeId, terms: &Terms) -> bool {
-        self.lateness.is_excessive(self.peers.silence(node), terms.silence_max())
+        self.peers.stores().is_excessive(self.peers.silence(node), terms.silence_max())
     }
 
     /// Notes the copies that shared messages have made, unless somebody begins to wait first.
@@ -254,7 +254,7 @@ impl Objects {
     }
 
     fn should_bypass(&self, node: NodeId, terms: &Terms) -> bool {
-        self.lateness.bypass(node, (terms.urgency)().lateness_max())
+        self.peers.stores().bypass(node, (terms.urgency)().lateness_max())
     }
 
     /// A node that stood in for a holder will pass its patch on. In case it dies first, the others
@@ -269,7 +269,7 @@ impl Objects {
             }
         }
         for (node, partitions) in by_node {
-            let call = self.peers.call(node, Doubt(partitions), PATIENCE);
+            let call = self.peers.call(node, Doubt(partitions).with(Once(PATIENCE)));
             self.peers.rt().spawn(call.map(drop));
         }
     }
@@ -309,16 +309,16 @@ impl Round<'_> {
 
     /// Sends one message, and waits for as long as the node is neither late, slow nor silent.
     async fn merge(&self, node: NodeId, changes: Vec<Rc<Change>>) -> Result<(), Failure> {
-        let (Objects { peers, lateness, .. }, terms) = (self.objects, self.terms);
+        let (peers, stores, terms) = (&self.objects.peers, self.objects.peers.stores(), self.terms);
         let weight: usize = changes.iter().map(|change| change.weight()).sum();
         let partition = changes[0].object.partition();
         self.keep_pace(weight as u64).await;
         let room = Cell::new(Some(self.room_for(changes[0].object.disk, weight).await));
         let (rt, began, leisurely) = (peers.rt(), peers.rt().now(), 3 * self.patience);
         let merge = Merge { epoch: self.epoch, changes, space: terms.space };
-        let stored = peers.call_untimed(node, merge, leisurely.max(MERGE_TIMEOUT_MIN)).map(|reply| {
+        let stored = peers.call(node, merge.with(Untimed(leisurely.max(MERGE_TIMEOUT_MIN)))).map(|reply| {
             reply.map_err(|_| Failure::Unanswered)?.map_err(Failure::Refused)?;
-            lateness.note_merged(node, began);
+            stores.note_merged(node, began);
             if let Some(room) = room.take() {
                 room.delivered(rt.now());
             }
@@ -326,22 +326,22 @@ impl Round<'_> {
         });
         let give_up = async {
             loop {
-                rt.sleep(LOOK_INTERVAL.max((rt.now() - began) / 16) + peers.lasting_slack() / 4).await;
+                rt.sleep(stores.look_interval(LOOK_INTERVAL.max((rt.now() - began) / 16))).await;
                 let patience = if terms.is_urgent() { self.patience } else { leisurely };
                 let has_waited = |since: Instant, limit: Duration| {
-                    lateness.is_excessive(rt.now() - began.max(since), limit.max(lateness.overdue_after()))
+                    stores.is_excessive(rt.now() - began.max(since), limit.max(stores.overdue_after()))
                 };
                 // One that stores staged writes meanwhile is well, and this message may be long and its link full.
-                let is_slow = has_waited(lateness.last_stored(node), patience)
-                    || has_waited(lateness.last_merged(node), leisurely);
+                let is_slow = has_waited(stores.last_stored(node), patience)
+                    || has_waited(stores.last_merged(node), leisurely);
                 if is_slow || self.objects.is_silent(node, terms) {
                     return Err(Failure::Unanswered);
                 }
-                if lateness.is_overdue(node, began) {
-                    lateness.suspect(node);
+                if stores.is_overdue(node, began) {
+                    stores.suspect(node);
                 }
-                let can_go_round = lateness.is_suspect(node) && self.has_stand_in(node, partition);
-                let is_straggling = rt.now() - began >= lateness.overdue_after();
+                let can_go_round = stores.is_suspect(node) && self.has_stand_in(node, partition);
+                let is_straggling = rt.now() - began >= stores.overdue_after();
                 if can_go_round || is_straggling || peers.silence(node) >= SILENCE {
                     // Other disks' write-back, to other nodes, mustn't wait for this one.
                     drop(room.take());

@@ -10,16 +10,17 @@
 use std::cell::RefCell;
 use std::collections::BTreeSet;
 use std::rc::Rc;
-use std::time::Duration;
 
 use futures::future::join_all;
 use futures::{StreamExt, stream};
 use kelpie_epoch::{State, View};
+use kelpie_peers::Call;
 use kelpie_store::Evidence;
 use kelpie_types::{COPIES, Coverage, DiskId, Map, NodeId, ObjectId, Position};
 
 use super::offer::{Batch, Copies, FETCHES_PER_NODE, Job, copies_of};
 use crate::messages::{Dispute, EVIDENCE_PER_MESSAGE, FindDamage, Reconcile, Reconciled};
+use crate::policies::REPAIR;
 use crate::{Auditor, Holder};
 
 /// The first format in which every node reads its blocks before it answers a [`Reconcile`].
@@ -27,8 +28,6 @@ const READS_TO_RECONCILE: u32 = 11;
 const DISKS_AT_ONCE: usize = 16;
 /// Beyond this many disks, the answers are forgotten and asked for again.
 const REMEMBERED_MAX: usize = 1 << 16;
-const CALL_TIMEOUT: Duration = Duration::from_secs(60);
-const SILENCE_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// For each disk, how many losses had been accepted when its log was asked, and the last birth that is disputed.
 #[derive(Default)]
@@ -122,17 +121,11 @@ impl Holder {
         let ask = async |&target: &NodeId| {
             let mut lacking = BTreeSet::new();
             if self.drops_on_a_claim(target) {
-                let call =
-                    self.peers.call_while_alive(target, FindDamage(object), CALL_TIMEOUT, SILENCE_TIMEOUT);
+                let call = self.peers.call(target, FindDamage(object).with(REPAIR));
                 lacking = call.await.ok()??.blocks;
             }
             for piece in evidence.pieces(EVIDENCE_PER_MESSAGE) {
-                let call = self.peers.call_while_alive(
-                    target,
-                    Reconcile(object, piece),
-                    CALL_TIMEOUT,
-                    SILENCE_TIMEOUT,
-                );
+                let call = self.peers.call(target, Reconcile(object, piece));
                 lacking.extend(call.await.ok()?.filter(|reply| reply.epoch == view.number)?.lacking);
             }
             Some(lacking)

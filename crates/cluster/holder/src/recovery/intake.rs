@@ -27,8 +27,6 @@ const CHUNKS_PER_STEP: u64 = 6;
 const STORE_CHUNKS: u64 = 8;
 /// Or this many blocks, since those without data weigh nothing.
 const STORE_BLOCKS: usize = 8192;
-const PATIENCE: Duration = Duration::from_secs(30);
-const SILENCE: Duration = Duration::from_secs(2);
 /// A store that has refused a batch is taken to be full for this long, whatever room it seems to have.
 const FULL_FOR: Duration = Duration::from_secs(5);
 
@@ -311,8 +309,7 @@ impl Holder {
                 fill_rate,
             };
             let asked = self.peers.rt().now();
-            let (chunk, held) =
-                self.peers.call_while_alive(source, export, PATIENCE, SILENCE).await.ok()?.ok()?;
+            let (chunk, held) = self.peers.call(source, export).await.ok()?.ok()?;
             let round_trip = (self.peers.rt().now() - asked).saturating_sub(held);
             // The copy gains what the source had when reading began, if the source hasn't lost it since.
             let promised = promised.get_or_insert_with(|| chunk.coverage.clone());

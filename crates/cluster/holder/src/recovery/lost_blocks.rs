@@ -6,18 +6,17 @@
 
 use std::cell::RefCell;
 use std::collections::{BTreeMap, BTreeSet};
-use std::time::Duration;
 
 use futures::future::join_all;
 use kelpie_drives::Finding;
 use kelpie_epoch::State;
+use kelpie_peers::Call;
 use kelpie_types::{NodeId, ObjectId, Position};
 
 use crate::messages::LacksBlocks;
+use crate::policies::BACKGROUND;
 use crate::{Auditor, Holder, NEAR_NODES};
 
-const CALL_TIMEOUT: Duration = Duration::from_secs(30);
-const SILENCE_TIMEOUT: Duration = Duration::from_secs(2);
 /// So that the mending of other copies doesn't wait for all the proofs.
 const PROOFS_PER_ROUND: usize = 64;
 
@@ -93,7 +92,7 @@ impl Holder {
             .then_some(())?;
         let lacks = async |&node: &NodeId| {
             let request = LacksBlocks { object, blocks: blocks.iter().copied().collect() };
-            self.peers.call_while_alive(node, request, CALL_TIMEOUT, SILENCE_TIMEOUT).await == Ok(true)
+            self.peers.call(node, request.with(BACKGROUND)).await == Ok(true)
         };
         // This node is among them. The likely ones come first, to spare the rest.
         let near = view.first_up(object.partition(), NEAR_NODES).into_vec();

@@ -5,14 +5,15 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use futures::future::join_all;
+use kelpie_peers::Call;
 use kelpie_types::{Block, COPIES, Content, Coverage, NodeId, ObjectId, Partition, Position};
 
 use super::pace::data_bytes;
 use crate::messages::{Doubt, FindDamage, Inspect, Inspected, RESEND_BLOCKS, Resend};
+use crate::policies::MENDING;
 use crate::{Auditor, Holder, NEAR_NODES};
 
 const INTERVAL: Duration = Duration::from_secs(1);
-const PATIENCE: Duration = Duration::from_secs(3);
 /// Patches are normal while recovery is at work, so they are looked into only this many intervals apart.
 const PATCH_INTERVALS: u32 = 5;
 const PATCHES_AT_ONCE: usize = 256;
@@ -99,7 +100,7 @@ impl Holder {
                 .filter(|&home| view.is_up(home))
                 .for_each(|home| by_home.entry(home).or_default().push(object));
         }
-        let ask = |(home, objects)| self.peers.call(home, Inspect { objects }, PATIENCE);
+        let ask = |(home, objects)| self.peers.call(home, Inspect { objects }.with(MENDING));
         let replies = join_all(by_home.into_iter().map(ask)).await;
         let mut alike = BTreeMap::<ObjectId, usize>::new();
         for theirs in replies.into_iter().flatten().flat_map(Inspected::held) {
@@ -155,7 +156,7 @@ impl Holder {
         wanted: &[(u16, Position)],
     ) -> Option<Vec<Block>> {
         let blocks =
-            self.peers.call(source, Resend { object, blocks: wanted.to_vec() }, PATIENCE).await.ok()?;
+            self.peers.call(source, Resend { object, blocks: wanted.to_vec() }.with(MENDING)).await.ok()?;
         self.intake.count(data_bytes(&blocks));
         Some(blocks)
     }
@@ -168,7 +169,7 @@ impl Holder {
             if !self.store.is_map_on_bad_sectors(object) {
                 break;
             }
-            if let Ok(Some(theirs)) = self.peers.call(holder, FindDamage(object), PATIENCE).await
+            if let Ok(Some(theirs)) = self.peers.call(holder, FindDamage(object).with(MENDING)).await
                 && theirs.blocks.is_empty()
                 && self.store.remove_unreadable(object, &theirs.info.coverage)
             {
@@ -187,8 +188,9 @@ impl Holder {
             let others = view.first_up(partition, nodes).into_iter().filter(|&node| node != self.peers.me());
             others.for_each(|node| by_node.entry(node).or_default().push(partition));
         }
-        let calls =
-            by_node.into_iter().map(|(node, partitions)| self.peers.call(node, Doubt(partitions), PATIENCE));
+        let calls = by_node
+            .into_iter()
+            .map(|(node, partitions)| self.peers.call(node, Doubt(partitions).with(MENDING)));
         join_all(calls).await.iter().all(Result::is_ok)
     }
 }

@@ -19,6 +19,7 @@ use tokio::sync::Semaphore;
 use super::doubts::Claim;
 use super::{Cause, Doubts, Duty, Pass};
 use crate::messages::{Compare, Condition, Fetch, Match, Offer};
+use crate::policies::REPAIR;
 use crate::{Auditor, Holder};
 
 /// How many copies are listed in memory at a time, unless one partition has more.
@@ -36,7 +37,6 @@ const COMPARISONS_AT_ONCE: usize = 8;
 const COMPARISON_OVERDUE: Duration = Duration::from_millis(250);
 /// In congestion, each of those first waits for this many times the slack.
 const ROUTINE_COMPARISON_SLACKS: u32 = 4;
-const PATIENCE: Duration = Duration::from_secs(60);
 const SILENCE: Duration = Duration::from_secs(2);
 /// Lets doubts that are raised together be seen to together, and write-back under way finish.
 const GATHER: Duration = Duration::from_millis(100);
@@ -121,9 +121,7 @@ impl Holder {
                 Pass::StandIn => rt.sleep(STAND_IN_DELAY).await,
             }
             // A pass calls every node that shares a partition, so with little CPU to spare, each should do more.
-            if self.peers.is_congested() {
-                rt.sleep(self.peers.timeout_slack()).await;
-            }
+            self.peers.defer_if_congested().await;
             let view = views.borrow_and_update().clone();
             // Fetches that are under way when the epoch changes run to their end on their own nodes.
             race(async { drop(views.changed().await) }, self.settle_all_due(pass, &view, &*auditor)).await;
@@ -270,9 +268,8 @@ impl Holder {
         let permit = batch.comparisons.acquire().await;
         // After a power cut, guests wait for takeovers, and these are no sign that any copy is missing.
         let is_routine = |job: &&Job| job.claim.cause == Cause::Started && job.duty.homes_up == COPIES;
-        let slack = self.peers.lasting_slack();
-        if !slack.is_zero() && jobs.iter().all(is_routine) {
-            self.peers.rt().sleep(ROUTINE_COMPARISON_SLACKS * slack).await;
+        if jobs.iter().all(is_routine) {
+            self.peers.defer_routine_work(ROUTINE_COMPARISON_SLACKS).await;
         }
         let overdue = async {
             self.peers.outwait(target, COMPARISON_OVERDUE).await;
@@ -339,7 +336,7 @@ impl Holder {
             }
             let (object, coverage, source) = (copy.object, copy.coverage.clone(), self.peers.me());
             let fetch = Fetch { object, coverage, source, urgent: false };
-            match self.peers.call_while_alive(target, fetch, PATIENCE, SILENCE).await {
+            match self.peers.call(target, fetch).await {
                 Ok(Some(epoch)) if batch.confirm(job, copy, target, epoch) => {
                     self.repairs.borrow_mut().of(job.claim.cause).sent += 1;
                     break;
@@ -356,6 +353,6 @@ impl Holder {
     }
 
     pub(super) async fn ask<C: Call>(&self, node: NodeId, request: C) -> Option<C::Reply> {
-        self.peers.call_while_alive(node, request, PATIENCE, SILENCE).await.ok()
+        self.peers.call(node, request.with(REPAIR)).await.ok()
     }
 }

@@ -9,6 +9,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use kelpie_env::{Folder, Pacer, yield_now};
+use kelpie_peers::{Call, Once};
 use kelpie_store::{CopyInfo, OnDamage, VerifyCursor};
 use kelpie_types::{BLOCK_SIZE, DiskId, NodeId, ObjectId, Slot};
 use round::Round;
@@ -240,7 +241,7 @@ impl Holder {
 
     async fn lacks(&self, home: NodeId, copy: &CopyInfo) -> bool {
         let offer = Offer(vec![(copy.object, copy.coverage.clone())]);
-        let reply = self.peers.call(home, offer, PATIENCE).await;
+        let reply = self.peers.call(home, offer.with(Once(PATIENCE))).await;
         reply.is_ok_and(|reply| matches!(reply.matches[..], [Match::Behind | Match::Absent]))
     }
 }

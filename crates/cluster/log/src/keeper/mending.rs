@@ -4,7 +4,6 @@
 //! others have whole. So nothing here drops anything, at either end: a body is replaced by its like, or stays damaged.
 
 use std::rc::Rc;
-use std::time::Duration;
 
 use bytes::Bytes;
 use futures::{StreamExt, stream};
@@ -16,7 +15,6 @@ use super::kept::MARK;
 use crate::messages::{BodyId, ReadBody};
 
 const BODIES_AT_ONCE: usize = 8;
-const READ_BODY_TIMEOUT: Duration = Duration::from_secs(5);
 
 impl Keeper {
     /// Reads all of the file back, and begins to mend what is damaged. Says whether it was found sound.
@@ -56,7 +54,7 @@ impl Keeper {
     async fn mend(&self, key: Key) {
         let Some(id) = self.body_id(key) else { return };
         for node in self.other_keepers(key) {
-            let reply = self.peers.call(node, ReadBody(id), READ_BODY_TIMEOUT).await;
+            let reply = self.peers.call(node, ReadBody(id)).await;
             if self.body_id(key) != Some(id) {
                 return;
             }

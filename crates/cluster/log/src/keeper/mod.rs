@@ -23,7 +23,7 @@ use bulk::BulkLimit;
 use bytes::Bytes;
 pub use contents::{KeptLog, KnownRoster, Tenure};
 use kelpie_env::{Instant, Role};
-use kelpie_peers::{Peers, Sibling};
+use kelpie_peers::{AskDriveTime, DriveTime, Peers, Sibling};
 use kelpie_types::{Incarnation, Life, LogId, NodeId, Position};
 use kelpie_wal::{Recovered, Wal};
 use kept::Kept;
@@ -31,10 +31,9 @@ use loading::Loaded;
 pub use report::KeeperReport;
 
 use crate::claim::ClaimOf;
-use crate::messages::{Append, AskDriveTime, Confirm};
+use crate::messages::{Append, Confirm};
 use crate::record::{Mark, MarkHead};
 use crate::roster::{Roster, Seat, Stamp};
-use crate::slow_drives::DriveTime;
 
 /// Answers writers for as long as it lives.
 pub struct Keeper {

@@ -6,6 +6,7 @@
 use std::time::Duration;
 
 use kelpie_epoch::{Sickness, View};
+use kelpie_peers::{Call, WhileAlive};
 use kelpie_types::{COPIES, DiskId, LogId};
 
 use super::Keeper;
@@ -147,7 +148,7 @@ impl Keeper {
             // A writer that is alive sees the same epochs, and puts its log in order by itself.
             let head_start = if self.epoch_vouches_for_writer(kept, &view) { GRACE } else { Duration::ZERO };
             let delay = if need == Need::Pointers { HOMECOMING_DELAY } else { Duration::ZERO };
-            if now - since >= head_start + delay + (STAGGER + self.peers.slack()) * rank as u32 {
+            if now - since >= head_start + delay + self.peers.pause(STAGGER) * rank as u32 {
                 orphans.push(kept.log);
             }
         });
@@ -175,7 +176,8 @@ impl Keeper {
         // An idle writer may not know that a keeper has lost its seat, until it calls on them.
         let question = IsWriting { log, check_keepers: need == Need::Move };
         // Nobody is waiting, and a cluster that is merely slow has no use for takeovers.
-        let reply = self.peers.call_while_alive(writer, question, 2 * GRACE, GRACE).await;
+        let reply =
+            self.peers.call(writer, question.with(WhileAlive { timeout: 2 * GRACE, silence: GRACE })).await;
         // After a move the writer is there all right, but this keeper may have been left out.
         let is_left_to_writer = reply == Ok(Writing::Yes) && need != Need::Move;
         if let Some(kept) = self.logs.borrow_mut().get_mut(&log).filter(|_| is_left_to_writer) {

@@ -11,7 +11,6 @@ use serde::{Deserialize, Serialize};
 
 use super::Keeper;
 use super::kept::Kept;
-use crate::PATIENCE;
 use crate::claim::Claim;
 use crate::messages::{Ask, Point, Refusal, Standing};
 use crate::roster::Roster;
@@ -90,7 +89,7 @@ impl Keeper {
         }
         let nodes = peers.iter().chain(homes.iter().filter(|home| !peers.contains(home)));
         let asks = nodes.map(async |&node| {
-            let standing = self.peers.call(node, Ask { log, fence: None, durable: true }, PATIENCE).await;
+            let standing = self.peers.call(node, Ask { log, fence: None, durable: true }).await;
             Some((node, standing.ok()?))
         });
         let answers: Map<NodeId, Standing> = join_all(asks).await.into_iter().flatten().collect();

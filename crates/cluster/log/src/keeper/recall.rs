@@ -6,6 +6,7 @@ use bytes::Bytes;
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use kelpie_env::sabotage::{Rule, broken};
+use kelpie_peers::{Call, Once};
 use kelpie_types::{LogId, NodeId, Position};
 use kelpie_wal::{Key, ReadError};
 
@@ -70,7 +71,8 @@ impl Keeper {
             kept => kept.and_then(|kept| kept.duty.roster.clone()),
         };
         let Some(roster) = roster else { return false };
-        let ask = |node| self.peers.call(node, Ask { log, fence: None, durable: false }, PATIENCE / 2);
+        let ask =
+            |node| self.peers.call(node, Ask { log, fence: None, durable: false }.with(Once(PATIENCE / 2)));
         let mut calls: FuturesUnordered<_> = roster.nodes().into_iter().map(ask).collect();
         let mut seats = Vec::new();
         while !roster.survives(|seat| !seats.contains(&seat)) {

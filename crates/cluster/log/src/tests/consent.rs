@@ -3,6 +3,7 @@
 use super::*;
 use crate::messages::Ask;
 use crate::record::Generation;
+use kelpie_peers::{Call, Once};
 
 /// With two others paused, every confirmation needs the writer's own keeper.
 fn is_confirmed_after(change: impl FnOnce(&Rig)) -> bool {
@@ -30,7 +31,7 @@ fn a_keeper_that_has_consented_is_not_asked_again() {
 fn a_fence_withdraws_the_consent() {
     assert!(!is_confirmed_after(|rig| {
         let fence = Ask { log: LOG, fence: Some(Generation { round: 1000, life: Life(1) }), durable: false };
-        let standing = rig.on(1, rig.nodes[1].logs.peers().call(NodeId(0), fence, SLOW));
+        let standing = rig.on(1, rig.nodes[1].logs.peers().call(NodeId(0), fence.with(Once(SLOW))));
         assert!(standing.unwrap().holdings.is_some());
     }));
 }

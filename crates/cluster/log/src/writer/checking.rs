@@ -8,6 +8,7 @@ use futures::StreamExt;
 use futures::channel::mpsc;
 use futures::future::join_all;
 use kelpie_env::FULL_PACKET;
+use kelpie_peers::{Call, Once};
 
 use super::members::Member;
 use super::{Shared, Writer};
@@ -80,7 +81,7 @@ impl Shared {
                     }
                 });
             }
-            let deadline = self.rt().now() + RETRY + self.logs.peers().timeout_slack() / tries;
+            let deadline = self.rt().now() + self.logs.peers().timeout_of_try(RETRY, tries);
             while let Ok(Some(seat)) = self.rt().deadline(deadline, answers.next()).await {
                 answered.push(seat);
                 let state = self.state.borrow();
@@ -106,7 +107,7 @@ impl Shared {
             let replies = join_all(seats.iter().map(|&seat| self.check(seat, false))).await;
             answered.extend(seats.iter().zip(&replies).filter(|&(_, &did)| did).map(|(&seat, _)| seat));
             let news = match replies.contains(&false) {
-                true => self.rt().timeout(RESTART_RETRY + self.logs.peers().slack(), views.changed()).await,
+                true => self.rt().timeout(self.logs.peers().pause(RESTART_RETRY), views.changed()).await,
                 false => Ok(views.changed().await),
             };
             match news {
@@ -128,7 +129,9 @@ impl Shared {
         let padding =
             if direct && has_records_waiting { Bytes::from_static(&FULL_PACKET) } else { Bytes::new() };
         let confirm = Confirm { logs: vec![self.authority(seat)], direct, padding, consents: Vec::new() };
-        let Ok(replies) = self.logs.peers().call(seat.node, confirm, PATIENCE).await else { return false };
+        let Ok(replies) = self.logs.peers().call(seat.node, confirm.with(Once(PATIENCE))).await else {
+            return false;
+        };
         if let Some(&Err(refusal)) = replies.first() {
             self.refused(seat, refusal);
         }

@@ -149,7 +149,7 @@ impl Shared {
     /// Gives the members to ask first.
     fn begin_round(&self, state: &mut State, Question { covers, sent }: Question) -> Bits {
         let ranking = self.rank(state, Kind::Confirm, Member::is_briefed);
-        let retry_at = sent + ranking.hedge_delay() + self.logs.peers().slack() / 4;
+        let retry_at = sent + self.logs.peers().hedge_after(ranking.hedge_delay());
         state.confirmations.round = Some(Round { covers, began: sent, retry_at, retries: 0 });
         self.logs.0.rounds.update(|count| count + 1);
         self.round_changed.notify();
@@ -226,7 +226,7 @@ impl Shared {
         // A move may have changed the quorum.
         self.advance_confirmations(state);
         let Some(round) = &mut state.confirmations.round else { return Ok(()) };
-        round.retry_at = now + (now - round.began).min(RETRY_MAX + self.logs.peers().slack() / 4);
+        round.retry_at = now + (now - round.began).min(self.logs.peers().hedge_after(RETRY_MAX));
         round.retries += 1;
         let Round { covers, retries, .. } = *round;
         if retries > RETRIES_MAX {

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use kelpie_env::Lane;
 use kelpie_epoch::View;
-use kelpie_peers::Kind;
+use kelpie_peers::{Hedge, Kind};
 use kelpie_types::{COPIES, Position};
 use smallvec::SmallVec;
 
@@ -22,10 +22,6 @@ use crate::roster::Seat;
 /// The most that one log has sent and not yet committed.
 const WINDOW: usize = 8 << 20;
 const STUBS_MAX: usize = 1024;
-/// A record is late after this many times what the slowest of its quorum usually takes.
-const HEDGE_FACTOR: u32 = 3;
-const HEDGE_MIN: Duration = Duration::from_millis(2);
-const HEDGE_MAX: Duration = Duration::from_millis(250);
 /// Under overload, a record may also take this many times as long as its keepers' queues do.
 const BACKLOG_FACTOR: u32 = 2;
 /// A takeover sends a whole window at once, as may many others, so earlier calls say little of how long it takes.
@@ -49,8 +45,8 @@ pub(super) struct Ranking(SmallVec<[Candidate; 8]>);
 impl Ranking {
     /// How long to wait for the usual quorum before asking more.
     pub fn hedge_delay(&self) -> Duration {
-        let slowest = self.0.get(COPIES - 1).or(self.0.last()).map_or(HEDGE_MAX, |it| it.expected);
-        (slowest * HEDGE_FACTOR).clamp(HEDGE_MIN, HEDGE_MAX)
+        let slowest = self.0.get(COPIES - 1).or(self.0.last()).map_or(Hedge::MAX, |it| it.expected);
+        Hedge::Quorum.after(slowest)
     }
 
     /// Those that make a quorum with `given`.
@@ -179,9 +175,8 @@ impl Shared {
                 let allowance = Duration::from_secs_f64(backlog as f64 / INHERITED_BYTES_PER_SECOND);
                 Some((
                     entry.sent_at,
-                    self.ranking(state).hedge_delay()
+                    self.logs.peers().hedge_after(self.ranking(state).hedge_delay())
                         + allowance
-                        + self.logs.peers().slack() / 4
                         + BACKLOG_FACTOR * self.backlog(state, entry.sent),
                 ))
             };
@@ -191,13 +186,13 @@ impl Shared {
                 // A timer that ran out for nothing would wake the thread, which costs as much as a message.
                 let all_committed =
                     self.progress.until(|| self.state.borrow().tail.is_committed().then_some(()));
-                let _ = self.rt().timeout(HEDGE_MIN, all_committed).await;
+                let _ = self.rt().timeout(Hedge::MIN, all_committed).await;
                 continue;
             };
             let now = self.rt().now();
             if now - sent_at < delay {
                 // Later records may be due sooner, once the queues have gone.
-                self.rt().sleep_until((sent_at + delay).min(now + HEDGE_MAX)).await;
+                self.rt().sleep_until((sent_at + delay).min(now + Hedge::MAX)).await;
                 continue;
             }
             self.logs.0.hedges.update(|count| count + 1);

@@ -6,6 +6,7 @@ use std::time::Duration;
 use futures::StreamExt;
 use futures::future::join_all;
 use futures::stream::FuturesUnordered;
+use kelpie_peers::{Call, Reliable};
 use kelpie_types::{COPIES, KEEPERS, NodeId};
 
 use super::members::Member;
@@ -64,7 +65,7 @@ impl Writer {
             return claim > Claim::Note || self.room().await >= u64::from(ask.bytes);
         }
         let (peers, seats) = (shared.logs.peers(), shared.state.borrow().members.seats(|it| !it.gone));
-        let ask_of = async |seat: Seat| (seat, peers.call_reliably(seat.node, ask, PATIENCE).await);
+        let ask_of = async |seat: Seat| (seat, peers.call(seat.node, ask).await);
         let (mut answers, mut roomy) =
             (FuturesUnordered::from_iter(seats.into_iter().map(ask_of)), Vec::new());
         while let Some((seat, answer)) = answers.next().await {
@@ -119,7 +120,7 @@ impl Shared {
     /// Its room, and the newest epoch that it knows.
     async fn room_at(&self, node: NodeId) -> Option<(u64, u64)> {
         let ask = Ask { log: self.log, fence: None, durable: false };
-        self.logs.peers().call_reliably(node, ask, PATIENCE).await.ok().map(|it| (it.room, it.epoch))
+        self.logs.peers().call(node, ask.with(Reliable(PATIENCE))).await.ok().map(|it| (it.room, it.epoch))
     }
 
     /// Begins to move the log to keepers that have room for the inherited tail, if its own lack that and there are such.

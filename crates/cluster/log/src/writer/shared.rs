@@ -18,7 +18,6 @@ use super::waiters::Waiters;
 use crate::messages::{Authority, Dismiss, OptionalMove, Refusal};
 use crate::record::{Generation, Mark, Payload, Record, RecordKind};
 use crate::roster::{Roster, Seat, quorum_size};
-use crate::slow_drives::SlowDrives;
 use crate::{Logs, PATIENCE};
 
 /// The most calls in a row that a step waits for. START may need a newcomer to be installed, briefed and sent it.
@@ -109,10 +108,6 @@ impl Shared {
         .await
     }
 
-    pub(crate) fn slow_drives(&self) -> Rc<SlowDrives> {
-        self.logs.0.slow_drives.clone()
-    }
-
     /// Gives a step that needs the keepers' drives `limit`, and more for as long as one of them is known to be slow.
     pub(super) async fn within<T>(&self, limit: Duration, step: impl Future<Output = T>) -> Option<T> {
         let (began, mut step) = (self.rt().now(), pin!(step));
@@ -124,7 +119,7 @@ impl Shared {
             // A newcomer is waited for before any roster names it.
             let (seated, invited) = (self.state.borrow().roster.nodes(), self.state.borrow().invited.clone());
             let for_drives = self.logs.allowance(&seated).max(self.logs.allowance(&invited));
-            let allowance = CALLS_PER_STEP * (for_drives + self.logs.peers().timeout_slack());
+            let allowance = CALLS_PER_STEP * self.logs.peers().timeout(for_drives);
             wait = (limit + allowance).saturating_sub(self.rt().now() - began).min(PATIENCE);
         }
         None

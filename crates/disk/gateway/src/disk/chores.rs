@@ -112,7 +112,7 @@ impl Disk {
     pub(super) async fn until_idle(&self, session: &Session) {
         let rt = self.gateway.rt();
         // A client that is on its way takes longer in congestion.
-        let linger = || LINGER + self.gateway.peers.timeout_slack();
+        let linger = || self.gateway.peers.timeout(LINGER);
         let is_unused = || !self.has_client() && rt.now() - session.last_use.get() >= linger();
         loop {
             self.changed.until(|| (!self.has_client()).then_some(())).await;

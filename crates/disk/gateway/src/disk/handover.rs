@@ -13,7 +13,7 @@ use futures::future::join;
 use kelpie_env::{Rt, race};
 use kelpie_epoch::Sickness;
 use kelpie_log::Deposed;
-use kelpie_peers::CallError;
+use kelpie_peers::{Call, CallError, UnlessDead};
 use kelpie_types::NodeId;
 
 use super::session::Session;
@@ -76,7 +76,7 @@ impl Disk {
         while let Some(attached) = elsewhere() {
             let (gateway, question) =
                 (attached.gateway, Reclaim { disk: self.id, attachment: attached.id, time });
-            let asking = peers.call_unless_dead(gateway, question, SURPRISED_RECLAIM_TIME + time);
+            let asking = peers.call(gateway, question.with(UnlessDead(SURPRISED_RECLAIM_TIME + time)));
             // However long it takes, the session mustn't end for want of use meanwhile.
             session.last_use.set(rt.now() + SURPRISED_RECLAIM_TIME.max(time));
             let (reply, own_stall) = session.while_writer(with_slowest(rt, asking, async || ())).await?;

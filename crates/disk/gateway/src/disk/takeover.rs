@@ -9,6 +9,7 @@ use kelpie_catalog::Fate;
 use kelpie_env::race;
 use kelpie_log::TakeoverError;
 use kelpie_node_api::Refusal;
+use kelpie_peers::{UnlessDead, policy};
 use kelpie_types::{DiskId, NodeId};
 
 use super::branch::branch_if_due;
@@ -22,6 +23,8 @@ const FATE_TIMEOUT: Duration = Duration::from_secs(3);
 /// A writer waits half a second for its client to leave. The rest is for finding a way to it.
 const YIELD_TIMEOUT: Duration = Duration::from_secs(2);
 const ADOPTION_PATIENCE: Duration = Duration::from_secs(2);
+
+policy!(Yield => UnlessDead(YIELD_TIMEOUT));
 
 #[derive(PartialEq, Eq)]
 enum Takeover {
@@ -194,8 +197,7 @@ impl Disk {
                 return Err(self.stopped().map_or(Setback::Delay, |it| Setback::Refused(refusal(&it))));
             }
             Err(TakeoverError::Unavailable | TakeoverError::NoRoom) => {
-                let fate =
-                    gateway.catalog.fate(self.id, gateway.rt().now() + RETRY_MAX + peers.slack()).await;
+                let fate = gateway.catalog.fate(self.id, gateway.rt().now() + peers.pause(RETRY_MAX)).await;
                 return Err(if fate == Ok(Fate::Dead) { Setback::Deleted } else { Setback::Delay });
             }
         };
@@ -204,8 +206,7 @@ impl Disk {
         let cut_off = cut_off || lost_it_that_way;
         // It answered a moment ago, though perhaps slowly, or only by way of others. If this gives up on it, it may
         // give this node's disk away, or a newcomer that should have been refused may go without an answer.
-        match peers.call_unless_dead(writer, Yield { disk: self.id, resuming, cut_off }, YIELD_TIMEOUT).await
-        {
+        match peers.call(writer, Yield { disk: self.id, resuming, cut_off }).await {
             Ok(Yielded::Gone) => self.acquire().await.map_err(|_| Setback::Delay),
             Ok(Yielded::InUse) => Err(Setback::InUse(writer)),
             Ok(Yielded::Refused(refusal)) => Err(Setback::Refused(refusal)),

@@ -6,7 +6,7 @@ use std::time::Duration;
 use kelpie_catalog::Fate;
 use kelpie_log::TakeoverError;
 use kelpie_node_api::Refusal;
-use kelpie_peers::{Call, Handling, Kind};
+use kelpie_peers::{Call, Handling, Kind, UnlessDead, policy};
 use kelpie_types::{DiskId, NodeId, Position};
 use serde::{Deserialize, Serialize};
 
@@ -27,6 +27,8 @@ impl Call for FindLastRollback {
     const HANDLING: Handling = Request::HANDLING;
     type Reply = Option<Reply>;
 }
+
+policy!(FindLastRollback => UnlessDead(ANSWER_TIMEOUT));
 
 impl Gateway {
     pub(crate) async fn tell_last_rollback(
@@ -55,15 +57,10 @@ impl Disk {
                 Err(TakeoverError::HasWriter { node, .. })
                     if gateway.peers.view().format >= OWN_KIND_FORMAT =>
                 {
-                    gateway
-                        .peers
-                        .call_unless_dead(node, FindLastRollback(self.id), ANSWER_TIMEOUT)
-                        .await
-                        .ok()
-                        .flatten()
+                    gateway.peers.call(node, FindLastRollback(self.id)).await.ok().flatten()
                 }
                 Err(TakeoverError::HasWriter { node, .. }) => {
-                    gateway.peers.call_unless_dead(node, request, ANSWER_TIMEOUT).await.ok().flatten()
+                    gateway.peers.call(node, request.with(UnlessDead(ANSWER_TIMEOUT))).await.ok().flatten()
                 }
                 Err(TakeoverError::Unavailable | TakeoverError::NoRoom) => {
                     let is_deleted =

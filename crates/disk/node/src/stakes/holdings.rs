@@ -11,7 +11,7 @@ use kelpie_holder::{Loss, Needs, StagedWrite, Unsure};
 use kelpie_inode::{Census, Checkpoint, Op, Region, Step, Unreadable, slot_runs};
 use kelpie_log::{Keeper, KeptLog, KnownRoster, Mark};
 use kelpie_node_api::DiskRef;
-use kelpie_peers::{Call, CallError, Handling, Kind};
+use kelpie_peers::{Call, CallError, Handling, Kind, WhileAlive, policy};
 use kelpie_types::{BlockMask, DiskId, Life, LogId, NodeId, ObjectId, Position, Slot, codec};
 use serde::{Deserialize, Serialize};
 
@@ -36,6 +36,8 @@ impl Call for ListHoldings {
     type Reply = Holdings;
 }
 
+policy!(ListHoldings => WhileAlive { timeout: HOLDINGS_TIMEOUT, silence: SILENCE });
+
 /// The same for one in [`PARTS`] of the logs, since no message can list all that a node may keep.
 #[derive(Clone, Serialize, Deserialize)]
 pub(super) struct ListHoldingsPart(u64);
@@ -44,6 +46,8 @@ impl Call for ListHoldingsPart {
     const KIND: Kind = Kind::HoldingsPart;
     type Reply = Holdings;
 }
+
+policy!(ListHoldingsPart => WhileAlive { timeout: HOLDINGS_TIMEOUT, silence: SILENCE });
 
 #[derive(Serialize, Deserialize)]
 pub(super) struct Holdings {
@@ -156,9 +160,9 @@ impl Node {
     /// `None` if the node doesn't answer.
     pub(super) async fn ask_for_holdings(&self, node: NodeId) -> Option<Holdings> {
         let peers = &self.peers;
-        let ask = |part| peers.call_while_alive(node, ListHoldingsPart(part), HOLDINGS_TIMEOUT, SILENCE);
+        let ask = |part| peers.call(node, ListHoldingsPart(part));
         // One call does for all but the largest, and each further one is a chance of taking the node for silent.
-        match peers.call_while_alive(node, ListHoldings, HOLDINGS_TIMEOUT, SILENCE).await {
+        match peers.call(node, ListHoldings).await {
             Ok(holdings) => return Some(holdings),
             Err(CallError::TimedOut) => return None,
             Err(_) if peers.view().format < FORMAT_WITH_PARTS => return None,

@@ -22,6 +22,7 @@ use kelpie_epoch::{Member, State, View};
 use kelpie_holder::StagedWrite;
 use kelpie_log::{KnownRoster, Tenure};
 use kelpie_node_api::{DiskRef, Stakes};
+use kelpie_peers::{Call, WhileAlive};
 use kelpie_types::{COPIES, DiskId, Life, LogId, NodeId, Position};
 
 pub(crate) use self::undone::UndoneLogs;
@@ -441,8 +442,11 @@ impl Node {
                 return (disk, Verdict::Unknown);
             }
             let request = logs[&disk.into()].examination(disk, absent, running);
-            let verdict =
-                self.peers.call_while_alive(keeper, request, left, SILENCE).await.unwrap_or(Verdict::Unknown);
+            let verdict = self
+                .peers
+                .call(keeper, request.with(WhileAlive { timeout: left, silence: SILENCE }))
+                .await
+                .unwrap_or(Verdict::Unknown);
             // A new epoch may have outdated the earlier verdicts, so those mustn't get any older.
             if !matches!(verdict, Verdict::Unknown) && self.peers.view().number == view.number {
                 deadline.set(self.rt().now() + EXAMINATION_TIMEOUT);

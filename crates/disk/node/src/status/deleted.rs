@@ -10,7 +10,7 @@ use futures::future::join_all;
 use kelpie_catalog::{Catalog, SHARDS};
 use kelpie_env::Instant;
 use kelpie_log::KeeperReport;
-use kelpie_peers::{Call, Kind};
+use kelpie_peers::{Call, Kind, Once};
 use kelpie_types::{DiskId, LogId, NodeId};
 use serde::{Deserialize, Serialize};
 
@@ -64,7 +64,7 @@ impl Node {
         }
         let limit = (deadline.max(self.rt().now()) - self.rt().now()) / 2;
         let catalog = testimonies.iter().filter(|it| !it.report.shards.is_empty()).map(|it| it.keeper);
-        let recall = |node| self.peers.call(node, RecallDeaths(disks.clone()), limit);
+        let recall = |node| self.peers.call(node, RecallDeaths(disks.clone()).with(Once(limit)));
         let recalls =
             BTreeSet::from_iter(catalog).into_iter().map(|node| self.rt().timeout(limit, recall(node)));
         let dead = join_all(recalls).await.into_iter().flatten().flatten().flatten();
@@ -73,7 +73,8 @@ impl Node {
             testimonies.iter_mut().filter(|it| it.report.stranded.iter().any(|log| dead.contains(log)));
         join_all(mistaken.map(async |it| {
             let request = ReportOnLiving { absent: it.absent.into(), dead: dead.clone() };
-            if let Ok(Ok(report)) = self.rt().timeout(limit, self.peers.call(it.keeper, request, limit)).await
+            if let Ok(Ok(report)) =
+                self.rt().timeout(limit, self.peers.call(it.keeper, request.with(Once(limit)))).await
             {
                 it.report = report;
             }

@@ -6,7 +6,7 @@ use std::time::Duration;
 use futures::future::{join, join_all};
 use kelpie_inode::{Action, Part, ReservationChange};
 use kelpie_node_api::{Refusal, ReservedExport, Token};
-use kelpie_peers::{Call, Kind};
+use kelpie_peers::{AnyWay, Call, Kind, UnlessDead, policy};
 use kelpie_types::{DiskId, NodeId, Position};
 use serde::{Deserialize, Serialize};
 
@@ -33,6 +33,8 @@ impl Call for HasClient {
     const KIND: Kind = Kind::HasClient;
     type Reply = bool;
 }
+
+policy!(HasClient => AnyWay { timeout: ANSWER_TIMEOUT, silence: SILENCE });
 
 impl Gateway {
     pub(crate) async fn has_client(self: Rc<Self>, _: NodeId, request: HasClient) -> bool {
@@ -87,7 +89,7 @@ impl Disk {
         let peers = &self.gateway.peers;
         let node = peers.view().named(&part.node)?.id;
         let question = HasClient { disk: self.id, part: Some(part.id), token };
-        peers.call_by_any_way(node, question, ANSWER_TIMEOUT, SILENCE).await.ok()
+        peers.call(node, question).await.ok()
     }
 
     /// Why a disk may not be deleted whose log can't say where it is attached. That may be at any member.
@@ -95,7 +97,7 @@ impl Disk {
         let (peers, view) = (&self.gateway.peers, self.gateway.peers.view());
         let question = HasClient { disk: self.id, part: None, token: None };
         let calls =
-            view.members.iter().map(|it| peers.call_unless_dead(it.id, question.clone(), 2 * SILENCE));
+            view.members.iter().map(|it| peers.call(it.id, question.clone().with(UnlessDead(2 * SILENCE))));
         let mut silent = Vec::new();
         for (member, reply) in view.members.iter().zip(join_all(calls).await) {
             match reply {

@@ -8,7 +8,7 @@ use std::time::Duration;
 use futures::future::join_all;
 use kelpie_inode::{Part, Socket};
 use kelpie_node_api::Refusal;
-use kelpie_peers::{Call, Kind};
+use kelpie_peers::{AnyWay, Call, Kind, policy};
 use kelpie_types::{DiskId, NodeId, Position};
 use serde::{Deserialize, Serialize};
 
@@ -33,6 +33,8 @@ impl Call for HasGrown {
     const KIND: Kind = Kind::HasGrown;
     type Reply = ();
 }
+
+policy!(HasGrown => AnyWay { timeout: ANSWER_TIMEOUT, silence: SILENCE });
 
 impl Gateway {
     pub(crate) async fn note_growth(self: Rc<Self>, _: NodeId, news: HasGrown) {
@@ -59,7 +61,7 @@ impl Disk {
         let tell = async |part: &Part| {
             let node = view.named(&part.node).filter(|it| view.has_release_with(it.id, FORMAT_MIN))?.id;
             let news = HasGrown { disk: self.id, part: part.id, size, asks_to_reconnect };
-            peers.call_by_any_way(node, news, ANSWER_TIMEOUT, SILENCE).await.err().map(|_| part.node.clone())
+            peers.call(node, news).await.err().map(|_| part.node.clone())
         };
         join_all(held.live_parts().filter(|part| Some(part.id) != attached).map(tell))
             .await

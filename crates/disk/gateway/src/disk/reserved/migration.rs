@@ -11,7 +11,7 @@ use bytes::Bytes;
 use futures::FutureExt;
 use kelpie_env::{Lane, race};
 use kelpie_node_api::{BLOCK_SIZE, Volume};
-use kelpie_peers::{Call, Handling, Kind};
+use kelpie_peers::{Call, Handling, Kind, Untimed, WhileAlive, policy};
 use kelpie_types::{DiskId, NodeId};
 use serde::{Deserialize, Serialize};
 
@@ -66,6 +66,8 @@ impl Call for ForwardedRead {
     }
 }
 
+policy!(ForwardedRead => WhileAlive { timeout: FORWARDED_READ_TIMEOUT, silence: WRITER_SILENCE });
+
 /// Asks the writer whether the disk's limits are why it has yet to answer.
 #[derive(Clone, Serialize, Deserialize)]
 pub(crate) struct IsThrottled {
@@ -77,6 +79,8 @@ impl Call for IsThrottled {
     const KIND: Kind = Kind::IsThrottled;
     type Reply = bool;
 }
+
+policy!(IsThrottled => Untimed(WRITER_SILENCE));
 
 /// Asks the writer to finish what it is doing, and to let the log be taken.
 #[derive(Clone, Serialize, Deserialize)]
@@ -91,6 +95,8 @@ impl Call for HandOver {
     type Reply = ();
 }
 
+policy!(HandOver => WhileAlive { timeout: 2 * DRAIN_TIMEOUT, silence: WRITER_SILENCE });
+
 impl Router {
     pub(super) async fn read_at(&self, writer: NodeId, offset: u64, length: usize) -> Option<Vec<Bytes>> {
         let (mut start, end) = (offset, offset + length as u64);
@@ -102,8 +108,7 @@ impl Router {
             let (lifting, is_stopping) = (gateway.lifting_limits.notified(), gateway.are_limits_lifted.get());
             let (disk, pass) = (self.disk.id, self.pass);
             let request = ForwardedRead { disk, pass, offset: start, length: cut - start, is_stopping };
-            let call =
-                gateway.peers.call_while_alive(writer, request, FORWARDED_READ_TIMEOUT, WRITER_SILENCE);
+            let call = gateway.peers.call(writer, request);
             let call = race(call.map(Result::ok), Box::pin(self.until_down(writer)).map(|()| None));
             let answer = self.in_time(gateway.rt().now(), call).map(Some);
             // The writer may be holding it back, so it is sent again.
@@ -150,7 +155,7 @@ impl Router {
 
     pub(super) async fn ask_if_throttled(&self, writer: NodeId) {
         let request = IsThrottled { disk: self.disk.id, pass: self.pass };
-        let reply = self.disk.gateway.peers.call_untimed(writer, request, WRITER_SILENCE).await;
+        let reply = self.disk.gateway.peers.call(writer, request).await;
         self.is_writer_throttled.set(reply.unwrap_or(false));
     }
 
@@ -158,7 +163,7 @@ impl Router {
     pub(super) async fn ask_for_log(&self, writer: NodeId) {
         let request = HandOver { disk: self.disk.id, pass: self.pass };
         let peers = &self.disk.gateway.peers;
-        let _ = peers.call_while_alive(writer, request, 2 * DRAIN_TIMEOUT, WRITER_SILENCE).await;
+        let _ = peers.call(writer, request).await;
     }
 }
 

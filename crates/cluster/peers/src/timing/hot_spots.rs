@@ -8,8 +8,8 @@ use std::time::Duration;
 
 use kelpie_types::NodeId;
 
+use super::Path;
 use crate::Peers;
-use crate::liveness::Path;
 
 /// Fewer members can't swamp one without being swamped themselves, which gives all of them slack.
 const FLEET_MIN: usize = 12;
@@ -32,17 +32,18 @@ impl Peers {
 
     /// Zero unless the node keeps being slow.
     fn hot_round_trip(&self, node: NodeId) -> Duration {
-        let round_trip = self.is_fleet().then(|| self.0.congestion.lasting_round_trip(node, self.rt().now()));
+        let round_trip =
+            self.is_fleet().then(|| self.0.timing.congestion.lasting_round_trip(node, self.rt().now()));
         round_trip.flatten().unwrap_or_default()
     }
 
-    pub(crate) fn hot_slack(&self, node: NodeId) -> Duration {
+    pub(super) fn hot_slack(&self, node: NodeId) -> Duration {
         (self.hot_round_trip(node) * ROUND_TRIPS_ALLOWED).min(SLACK_MAX)
     }
 
     /// Whether work that no guest waits for should go gently, because most nodes are slow or one may be swamped.
     pub fn is_strained(&self) -> bool {
-        self.is_congested() || (self.is_fleet() && self.0.congestion.has_hot_spot(self.rt().now()))
+        self.is_congested() || (self.is_fleet() && self.0.timing.congestion.has_hot_spot(self.rt().now()))
     }
 
     /// Whether the node is so slow that a call with this limit would only add to its work.

@@ -5,15 +5,13 @@
 //! for it. Only operations that have ended count: a dead node, or a hung drive, is given up as soon as ever.
 
 use std::cell::{Cell, RefCell};
-use std::rc::Rc;
 use std::time::Duration;
 
 use kelpie_env::{Instant, Rt};
-use kelpie_peers::Peers;
 use kelpie_types::{Map, NodeId};
+use serde::{Deserialize, Serialize};
 
-use crate::PATIENCE;
-use crate::messages::AskDriveTime;
+use crate::{Call, Kind, Peers, Untimed, policy};
 
 /// Every fixed limit has room for a few operations that are quicker than this.
 const SLOW: Duration = Duration::from_millis(250);
@@ -21,11 +19,24 @@ const SLOW: Duration = Duration::from_millis(250);
 const OPERATIONS_ALLOWED: u32 = 3;
 /// An operation is remembered for this many times as long as it took.
 const MEMORY_FACTOR: u32 = 4;
+/// A call that needs a keeper's drive is late after this long.
+const LATE: Duration = Duration::from_secs(1);
 const ASK_INTERVAL: Duration = Duration::from_millis(500);
+
+/// Asks how many milliseconds the keeper's drive has lately taken, if it has been slow. It is answered from memory.
+#[derive(Serialize, Deserialize)]
+pub struct AskDriveTime;
+
+impl Call for AskDriveTime {
+    const KIND: Kind = Kind::DriveTime;
+    type Reply = u32;
+}
+
+policy!(AskDriveTime => Untimed(2 * LATE));
 
 /// The longest that a keeper has lately waited for its drive.
 #[derive(Default)]
-pub(crate) struct DriveTime {
+pub struct DriveTime {
     longest: Cell<Duration>,
     remembered_until: Cell<Instant>,
 }
@@ -48,29 +59,33 @@ impl DriveTime {
     }
 }
 
-/// What this node has heard from the keepers that it has found late.
-pub(crate) struct SlowDrives {
+/// What this thread has heard from the keepers that it has found late.
+#[derive(Clone)]
+pub struct LogDrives {
     peers: Peers,
-    /// Each is asked again and again, until it is quick or silent.
-    times: RefCell<Map<NodeId, Duration>>,
 }
 
-impl SlowDrives {
-    pub fn new(peers: &Peers) -> Rc<Self> {
-        Rc::new(Self { peers: peers.clone(), times: RefCell::default() })
+/// Each is asked again and again, until it is quick or silent.
+pub(super) type State = RefCell<Map<NodeId, Duration>>;
+
+impl Peers {
+    pub fn log_drives(&self) -> LogDrives {
+        LogDrives { peers: self.clone() }
+    }
+}
+
+impl LogDrives {
+    fn times(&self) -> &State {
+        &self.peers.0.timing.log_drives
     }
 
     /// How much longer than usual to wait for something that needs this node's drive.
     pub fn allowance(&self, node: NodeId) -> Duration {
-        self.times.borrow().get(&node).map_or(Duration::ZERO, |&time| time * OPERATIONS_ALLOWED)
+        self.times().borrow().get(&node).map_or(Duration::ZERO, |&time| time * OPERATIONS_ALLOWED)
     }
 
     /// Waits for a call that needs the node's drive, and asks after that drive if the call was late.
-    pub fn observe<F: Future>(
-        self: &Rc<Self>,
-        node: NodeId,
-        call: F,
-    ) -> impl Future<Output = F::Output> + use<F> {
+    pub fn observe<F: Future>(&self, node: NodeId, call: F) -> impl Future<Output = F::Output> + use<F> {
         let (this, began) = (self.clone(), self.peers.rt().now());
         async move {
             let outcome = call.await;
@@ -80,21 +95,21 @@ impl SlowDrives {
     }
 
     /// The same, for a call that has ended.
-    pub fn note_call(self: &Rc<Self>, node: NodeId, took: Duration) {
-        if took >= PATIENCE
-            && took >= PATIENCE + self.peers.slack_for(node)
-            && !self.times.borrow().contains_key(&node)
+    pub fn note_call(&self, node: NodeId, took: Duration) {
+        if took >= LATE
+            && took >= self.peers.timeout_for(node, LATE)
+            && !self.times().borrow().contains_key(&node)
         {
-            self.times.borrow_mut().insert(node, Duration::ZERO);
+            self.times().borrow_mut().insert(node, Duration::ZERO);
             self.peers.rt().spawn(self.clone().follow(node));
         }
     }
 
-    async fn follow(self: Rc<Self>, node: NodeId) {
-        while let Ok(millis @ 1..) = self.peers.call_untimed(node, AskDriveTime, 2 * PATIENCE).await {
-            self.times.borrow_mut().insert(node, Duration::from_millis(millis.into()));
-            self.peers.rt().sleep(ASK_INTERVAL + self.peers.slack()).await;
+    async fn follow(self, node: NodeId) {
+        while let Ok(millis @ 1..) = self.peers.call(node, AskDriveTime).await {
+            self.times().borrow_mut().insert(node, Duration::from_millis(millis.into()));
+            self.peers.rt().sleep(self.peers.pause(ASK_INTERVAL)).await;
         }
-        self.times.borrow_mut().remove(&node);
+        self.times().borrow_mut().remove(&node);
     }
 }

@@ -9,14 +9,13 @@
 
 use std::cell::{Cell, RefCell};
 use std::pin::pin;
-use std::rc::Rc;
 use std::time::Duration;
 
 use kelpie_env::{Instant, Lane, race};
-use kelpie_peers::Peers;
 use kelpie_types::{Map, NodeId};
+use serde::{Deserialize, Serialize};
 
-use crate::messages::ProbeStore;
+use crate::{Call, Kind, Once, Peers};
 
 /// A holder is overdue when it has stored nothing for this many times what a write usually takes.
 const OVERDUE_FACTOR: u32 = 8;
@@ -33,13 +32,29 @@ const PROBATION_FACTOR: u32 = 8;
 const PROBATION_MAX: Duration = Duration::from_secs(2);
 /// In a surge every write is slow, and only pings can soon tell a frozen holder from a busy one. They are
 /// counted and not timed, so that a pause of this node's own makes nobody seem silent.
-pub(super) const PING_INTERVAL: Duration = Duration::from_millis(3);
+const PING_INTERVAL: Duration = Duration::from_millis(3);
 const UNANSWERED_PINGS_MAX: u32 = 3;
 /// On a long network, the first of them must also have waited this many round trips.
 const ROUND_TRIPS_MAX: u32 = 4;
 const PING_TIMEOUT: Duration = Duration::from_millis(250);
 const PROBE_INTERVAL_MIN: Duration = Duration::from_millis(2);
 const PROBE_INTERVAL_MAX: Duration = Duration::from_millis(100);
+
+/// Asks whether a write would be stored promptly, without adding work. A yes waits as that write would have to.
+#[derive(Serialize, Deserialize)]
+pub struct ProbeStore {
+    /// A drive whose small synced writes take longer is too slow, however idle it is.
+    pub write_time_max: Duration,
+}
+
+impl Call for ProbeStore {
+    const KIND: Kind = Kind::ProbeStore;
+    type Reply = bool;
+
+    fn lane(&self) -> Lane {
+        Lane::HolderBulk
+    }
+}
 
 /// A moving average that a few long waits can't drag far.
 #[derive(Default)]
@@ -59,8 +74,14 @@ impl Typical {
     }
 }
 
-pub(super) struct Lateness {
+/// This thread's view of the holders' stores.
+#[derive(Clone)]
+pub struct Stores {
     peers: Peers,
+}
+
+#[derive(Default)]
+pub(super) struct State {
     suspects: RefCell<Map<NodeId, Suspect>>,
     last_stored: RefCell<Map<NodeId, Instant>>,
     last_merged: RefCell<Map<NodeId, Instant>>,
@@ -88,17 +109,23 @@ struct Pings {
     first_unanswered: Instant,
 }
 
-impl Lateness {
-    pub fn new(peers: Peers) -> Rc<Self> {
-        Rc::new(Self {
-            peers,
-            suspects: RefCell::default(),
-            last_stored: RefCell::default(),
-            last_merged: RefCell::default(),
-            pings: RefCell::default(),
-            write_time: Typical::default(),
-            round_trip: Typical::default(),
-        })
+impl Peers {
+    pub fn stores(&self) -> Stores {
+        Stores { peers: self.clone() }
+    }
+}
+
+impl Stores {
+    /// How often a caller that waits for a write should ask whether it [is overdue](Self::is_overdue).
+    pub const LOOK_INTERVAL: Duration = PING_INTERVAL;
+
+    fn state(&self) -> &State {
+        &self.peers.0.timing.stores
+    }
+
+    /// The pause between looks at a write that may take long. It grows while many holders are slow.
+    pub fn look_interval(&self, usual: Duration) -> Duration {
+        usual + self.peers.lasting_slack() / 4
     }
 
     fn now(&self) -> Instant {
@@ -106,17 +133,17 @@ impl Lateness {
     }
 
     pub fn is_suspect(&self, node: NodeId) -> bool {
-        self.suspects.borrow().contains_key(&node)
+        self.state().suspects.borrow().contains_key(&node)
     }
 
     pub fn late_for(&self, node: NodeId) -> Duration {
-        self.suspects.borrow().get(&node).map_or(Duration::ZERO, |suspect| suspect.late_for)
+        self.state().suspects.borrow().get(&node).map_or(Duration::ZERO, |suspect| suspect.late_for)
     }
 
     /// Whether write-back that can bear a holder's being late for `limit` should go round this one.
     /// Once one does, so do all, until the holder is cleared.
     pub fn bypass(&self, node: NodeId, limit: Duration) -> bool {
-        self.suspects.borrow_mut().get_mut(&node).is_some_and(|suspect| {
+        self.state().suspects.borrow_mut().get_mut(&node).is_some_and(|suspect| {
             suspect.is_bypassed |= self.is_excessive(suspect.late_for, limit);
             suspect.is_bypassed
         })
@@ -125,23 +152,22 @@ impl Lateness {
     /// Notes that a holder has stored what it was sent at `sent_at`.
     pub fn note_stored(&self, node: NodeId, sent_at: Instant) {
         let now = self.now();
-        self.last_stored.borrow_mut().insert(node, now);
-        self.write_time.record(now - sent_at);
+        self.state().last_stored.borrow_mut().insert(node, now);
+        self.state().write_time.record(now - sent_at);
     }
 
     /// The same for write-back, which has a queue of its own there.
     pub fn note_merged(&self, node: NodeId, sent_at: Instant) {
         self.note_stored(node, sent_at);
-        self.last_merged.borrow_mut().insert(node, self.now());
+        self.state().last_merged.borrow_mut().insert(node, self.now());
     }
 
     pub fn last_merged(&self, node: NodeId) -> Instant {
-        self.last_merged.borrow().get(&node).copied().unwrap_or_default()
+        self.state().last_merged.borrow().get(&node).copied().unwrap_or_default()
     }
 
-    /// Whether a call that was made at `sent_at` is overdue. Its caller should ask again every
-    /// [`PING_INTERVAL`] or so. A holder that is working through a queue isn't late.
-    pub fn is_overdue(self: &Rc<Self>, node: NodeId, sent_at: Instant) -> bool {
+    /// Whether a call that was made at `sent_at` is overdue. A holder that is working through a queue isn't late.
+    pub fn is_overdue(&self, node: NodeId, sent_at: Instant) -> bool {
         let waited = self.now() - sent_at.max(self.last_stored(node));
         waited >= self.quiet_time() && (self.is_silent(node) || waited >= self.overdue_after())
     }
@@ -153,15 +179,15 @@ impl Lateness {
     }
 
     fn round_trip(&self) -> Duration {
-        self.round_trip.get().unwrap_or_default()
+        self.state().round_trip.get().unwrap_or_default()
     }
 
     /// Whether it has left several pings unanswered. This sends another when one is due.
-    fn is_silent(self: &Rc<Self>, node: NodeId) -> bool {
+    fn is_silent(&self, node: NodeId) -> bool {
         if node == self.peers.me() {
             return false;
         }
-        let (now, mut all) = (self.now(), self.pings.borrow_mut());
+        let (now, mut all) = (self.now(), self.state().pings.borrow_mut());
         let pings = all.entry(node).or_default();
         if now - pings.last_answered < self.quiet_time() {
             return false;
@@ -186,7 +212,7 @@ impl Lateness {
         is_silent
     }
 
-    async fn ping(self: Rc<Self>, node: NodeId) {
+    async fn ping(self, node: NodeId) {
         let sent_at = self.now();
         // A late answer counts, or a round trip that had outgrown the limit would never be learnt.
         let mut answer = pin!(self.peers.ping(node, PROBE_TIMEOUT_MIN.max(2 * self.overdue_after())));
@@ -201,8 +227,9 @@ impl Lateness {
                 }
             };
         if is_answered {
-            self.round_trip.record(self.now() - sent_at);
-            self.pings
+            self.state().round_trip.record(self.now() - sent_at);
+            self.state()
+                .pings
                 .borrow_mut()
                 .entry(node)
                 .and_modify(|pings| (pings.unanswered, pings.last_answered) = (0, self.now()));
@@ -210,12 +237,12 @@ impl Lateness {
     }
 
     pub fn last_stored(&self, node: NodeId) -> Instant {
-        self.last_stored.borrow().get(&node).copied().unwrap_or_default()
+        self.state().last_stored.borrow().get(&node).copied().unwrap_or_default()
     }
 
     pub fn overdue_after(&self) -> Duration {
         let scaled = |time: Duration| (time * OVERDUE_FACTOR).clamp(OVERDUE_MIN, OVERDUE_MAX);
-        (self.write_time.get().map_or(OVERDUE_AT_FIRST, scaled) + self.peers.lasting_slack())
+        (self.state().write_time.get().map_or(OVERDUE_AT_FIRST, scaled) + self.peers.lasting_slack())
             .max(self.quiet_time())
     }
 
@@ -225,12 +252,12 @@ impl Lateness {
         let at = |&node| {
             lanes.map(|lane| self.peers.backlog(node, lane)).into_iter().fold(Duration::ZERO, Ord::max)
         };
-        let (now, last_stored) = (self.now(), self.last_stored.borrow());
+        let (now, last_stored) = (self.now(), self.state().last_stored.borrow());
         let in_use = last_stored.iter().filter(|(_, stored_at)| now - **stored_at < OVERDUE_MAX);
         let mut backlogs: Vec<_> = in_use.map(|(node, _)| at(node)).collect();
         backlogs.sort_unstable_by(|one, other| other.cmp(one));
         let median = backlogs.get(backlogs.len().max(2) / 2).copied().unwrap_or_default();
-        (median.max(self.write_time.get().unwrap_or_default()) * QUEUE_FACTOR).min(OVERDUE_MAX)
+        (median.max(self.state().write_time.get().unwrap_or_default()) * QUEUE_FACTOR).min(OVERDUE_MAX)
     }
 
     /// Whether a holder that has taken this long is beyond `limit`, and isn't merely as busy as the others.
@@ -239,15 +266,15 @@ impl Lateness {
     }
 
     /// Notes that a call to the holder is overdue.
-    pub fn suspect(self: &Rc<Self>, node: NodeId) {
-        self.suspects.borrow_mut().entry(node).or_insert_with(|| {
+    pub fn suspect(&self, node: NodeId) {
+        self.state().suspects.borrow_mut().entry(node).or_insert_with(|| {
             self.peers.rt().spawn(self.clone().probe_until_prompt(node));
             Suspect::default()
         });
     }
 
     /// Times run from when a probe failed, not from when it was sent: this node may itself have been paused.
-    async fn probe_until_prompt(self: Rc<Self>, node: NodeId) {
+    async fn probe_until_prompt(self, node: NodeId) {
         let (mut first_failure, mut failing_since, mut probation_end) = (None, None, self.now());
         // Nothing is placed on a node that is down, so it starts afresh when it returns.
         while self.peers.view().is_up(node) {
@@ -269,21 +296,24 @@ impl Lateness {
                 failing_since.get_or_insert(now);
             }
             let late_for = failing_since.map_or(Duration::ZERO, |since| now - since);
-            self.suspects.borrow_mut().entry(node).or_default().late_for = late_for;
+            self.state().suspects.borrow_mut().entry(node).or_default().late_for = late_for;
             let interval = if is_prompt { probation_end - now } else { late_for / 4 };
             let interval =
                 interval.clamp(PROBE_INTERVAL_MIN, PROBE_INTERVAL_MAX.max(self.peers.fleet_pause(node)));
             self.peers.rt().sleep(interval + self.peers.lasting_slack()).await;
         }
-        self.suspects.borrow_mut().remove(&node);
+        self.state().suspects.borrow_mut().remove(&node);
     }
 
     /// The holder's answer, unless that is overdue.
-    async fn probe(self: &Rc<Self>, node: NodeId) -> Option<bool> {
+    async fn probe(&self, node: NodeId) -> Option<bool> {
         let (rt, probe) = (self.peers.rt(), ProbeStore { write_time_max: self.overdue_after() / 2 });
         // The call's own limit is longer, since reaching that would have the link taken for broken.
         let answered = async {
-            self.peers.call(node, probe, PROBE_TIMEOUT_MIN.max(2 * self.overdue_after())).await.ok()
+            self.peers
+                .call(node, probe.with(Once(PROBE_TIMEOUT_MIN.max(2 * self.overdue_after()))))
+                .await
+                .ok()
         };
         let overdue = async {
             let deadline = rt.now() + self.overdue_after();

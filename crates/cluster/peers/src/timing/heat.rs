@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use crate::Instant;
+use kelpie_env::Instant;
 
 /// Every time limit has room for a round trip that is shorter.
 const SLOW: Duration = Duration::from_millis(150);
@@ -10,7 +10,7 @@ const MEMORY: Duration = Duration::from_secs(10);
 
 /// A peer's slow answers since its last quick one.
 #[derive(Clone, Copy)]
-pub(crate) struct Heat {
+pub(super) struct Heat {
     first: Instant,
     last: Instant,
     round_trip: Duration,

@@ -11,8 +11,9 @@ use std::collections::{BTreeMap, VecDeque};
 use std::sync::{Mutex, MutexGuard};
 use std::time::Duration;
 
-use crate::Instant;
-use crate::heat::Heat;
+use kelpie_env::Instant;
+
+use super::heat::Heat;
 
 /// The latest answers of so many peers are kept.
 const PEERS_MAX: usize = 31;

@@ -1,4 +1,4 @@
-//! The fastest of the three clocks: this node's private opinion of who is late.
+//! How long each node takes over each kind of call, and for how long it has been silent.
 //!
 //! It is shared by all disks on the node, so only the first requests to meet a dead host wait for it.
 
@@ -10,9 +10,9 @@ use std::time::Duration;
 use kelpie_env::{Instant, Rt};
 use kelpie_types::{Map, NodeId};
 
+use super::slow_calls::SlowCalls;
 use crate::Kind;
 use crate::reachability::locked;
-use crate::slow_calls::SlowCalls;
 
 /// A node that isn't being called gets another chance: its estimate halves this often.
 const HALF_LIFE: Duration = Duration::from_secs(2);
@@ -25,11 +25,11 @@ const FAILURE_COST: Duration = Duration::from_millis(200);
 const SILENCE_MEMORY: Duration = Duration::from_secs(3);
 
 #[derive(Clone)]
-pub(crate) struct Promptness(Rc<Inner>);
+pub(super) struct Latencies(Rc<Inner>);
 
 struct Inner {
     rt: Rt,
-    silences: RefCell<Arc<Silences>>,
+    shared: RefCell<Arc<SharedLatencies>>,
     /// Those of them that this thread has used, so that threads meet only at the lock of one node.
     nodes: RefCell<Nodes>,
     slow_calls: SlowCalls,
@@ -38,7 +38,7 @@ struct Inner {
 type Nodes = Map<NodeId, Arc<Mutex<Node>>>;
 
 #[derive(Default)]
-pub(crate) struct Silences(Mutex<Nodes>);
+pub(crate) struct SharedLatencies(Mutex<Nodes>);
 
 /// Whether a node answers at all, and how soon.
 #[derive(Default)]
@@ -80,7 +80,7 @@ impl Estimate {
         self.waiting += 1;
     }
 
-    fn end_call(&mut self, call: &Timing, now: Instant) {
+    fn end_call(&mut self, call: &TimedCall, now: Instant) {
         let (old, waited) = (self.decayed(now), now - call.began);
         self.waiting -= 1;
         self.as_of = now;
@@ -113,7 +113,7 @@ impl Node {
         self.waiting += 1;
     }
 
-    fn end_call(&mut self, call: &Timing, now: Instant) {
+    fn end_call(&mut self, call: &TimedCall, now: Instant) {
         self.estimates.entry(call.kind).or_default().end_call(call, now);
         let already_since = self.silence(now).and(self.silent_since);
         let is_overtaken = call.answers_before != self.answers;
@@ -142,8 +142,8 @@ fn is_instant(kind: Kind) -> bool {
 }
 
 /// One call under way. Dropping it unfinished counts the wait so far against the node.
-pub(crate) struct Timing {
-    promptness: Promptness,
+pub(crate) struct TimedCall {
+    latencies: Latencies,
     node: NodeId,
     kind: Kind,
     began: Instant,
@@ -160,35 +160,35 @@ enum Ending {
     Dropped,
 }
 
-impl Promptness {
+impl Latencies {
     pub fn new(rt: Rt) -> Self {
         Self(Rc::new(Inner {
             rt,
-            silences: RefCell::default(),
+            shared: RefCell::default(),
             nodes: RefCell::default(),
             slow_calls: SlowCalls::default(),
         }))
     }
 
-    pub fn silences(&self) -> Arc<Silences> {
-        self.0.silences.borrow().clone()
+    pub fn shared(&self) -> Arc<SharedLatencies> {
+        self.0.shared.borrow().clone()
     }
 
-    pub fn share_silences(&self, silences: Arc<Silences>) {
+    pub fn share(&self, shared: Arc<SharedLatencies>) {
         assert!(self.0.nodes.borrow().is_empty(), "they are shared before the first call");
-        self.0.silences.replace(silences);
+        self.0.shared.replace(shared);
     }
 
     fn with_node<T>(&self, node: NodeId, work: impl FnOnce(&mut Node) -> T) -> T {
-        let shared = || locked(&self.silences().0).entry(node).or_default().clone();
-        work(&mut locked(self.0.nodes.borrow_mut().entry(node).or_insert_with(shared)))
+        let of_all_threads = || locked(&self.shared().0).entry(node).or_default().clone();
+        work(&mut locked(self.0.nodes.borrow_mut().entry(node).or_insert_with(of_all_threads)))
     }
 
     pub fn slow_calls(&self) -> &SlowCalls {
         &self.0.slow_calls
     }
 
-    pub fn begin(&self, node: NodeId, kind: Kind) -> Timing {
+    pub fn begin(&self, node: NodeId, kind: Kind) -> TimedCall {
         let now = self.0.rt.now();
         let answers_before = self.with_node(node, |record| {
             if is_instant(kind) {
@@ -197,7 +197,7 @@ impl Promptness {
             record.estimates.entry(kind).or_default().begin_call(now);
             record.answers
         });
-        Timing { promptness: self.clone(), node, kind, began: now, answers_before, ending: Ending::Dropped }
+        TimedCall { latencies: self.clone(), node, kind, began: now, answers_before, ending: Ending::Dropped }
     }
 
     pub fn expected(&self, node: NodeId, kind: Kind) -> Duration {
@@ -241,20 +241,20 @@ impl Promptness {
     }
 }
 
-impl Timing {
+impl TimedCall {
     pub fn end(mut self, answered: bool) {
         self.ending = if answered { Ending::Answered } else { Ending::Failed };
     }
 }
 
-impl Drop for Timing {
+impl Drop for TimedCall {
     fn drop(&mut self) {
-        let inner = &self.promptness.0;
+        let inner = &self.latencies.0;
         let now = inner.rt.now();
         if matches!(self.ending, Ending::Answered) {
             inner.slow_calls.note(self.node, self.kind, self.began, now);
         }
-        self.promptness.with_node(self.node, |node| node.end_call(self, now));
+        self.latencies.with_node(self.node, |node| node.end_call(self, now));
     }
 }
 
@@ -270,42 +270,42 @@ mod tests {
     #[test]
     fn a_slow_call_counts_against_its_own_kind_but_a_slow_ping_against_all() {
         let world = World::new(0);
-        let promptness = Promptness::new(world.rt());
-        let expected = || [Kind::Append, Kind::Read].map(|kind| promptness.expected(NODE, kind));
-        let _append = promptness.begin(NODE, Kind::Append);
+        let latencies = Latencies::new(world.rt());
+        let expected = || [Kind::Append, Kind::Read].map(|kind| latencies.expected(NODE, kind));
+        let _append = latencies.begin(NODE, Kind::Append);
         world.run_for(SECOND);
-        assert_eq!((expected(), promptness.silence(NODE)), ([SECOND, Duration::ZERO], Duration::ZERO));
+        assert_eq!((expected(), latencies.silence(NODE)), ([SECOND, Duration::ZERO], Duration::ZERO));
 
-        let _ping = promptness.begin(NODE, Kind::Ping);
+        let _ping = latencies.begin(NODE, Kind::Ping);
         world.run_for(SECOND);
-        assert_eq!((expected(), promptness.silence(NODE)), ([2 * SECOND, SECOND], SECOND));
+        assert_eq!((expected(), latencies.silence(NODE)), ([2 * SECOND, SECOND], SECOND));
 
-        promptness.begin(NODE, Kind::Brief).end(true);
-        assert_eq!((expected(), promptness.silence(NODE)), ([2 * SECOND, Duration::ZERO], Duration::ZERO));
+        latencies.begin(NODE, Kind::Brief).end(true);
+        assert_eq!((expected(), latencies.silence(NODE)), ([2 * SECOND, Duration::ZERO], Duration::ZERO));
     }
 
     #[test]
     fn a_lost_ping_is_no_silence_once_a_later_one_is_answered() {
         let world = World::new(0);
-        let promptness = Promptness::new(world.rt());
-        let lost = promptness.begin(NODE, Kind::Ping);
-        promptness.begin(NODE, Kind::Ping).end(true);
+        let latencies = Latencies::new(world.rt());
+        let lost = latencies.begin(NODE, Kind::Ping);
+        latencies.begin(NODE, Kind::Ping).end(true);
         world.run_for(SECOND);
-        assert_eq!(promptness.silence(NODE), Duration::ZERO);
+        assert_eq!(latencies.silence(NODE), Duration::ZERO);
         lost.end(false);
-        assert_eq!(promptness.silence(NODE), Duration::ZERO);
+        assert_eq!(latencies.silence(NODE), Duration::ZERO);
     }
 
     #[test]
     fn a_node_that_failed_is_forgiven_while_nobody_calls_it() {
         let world = World::new(0);
-        let promptness = Promptness::new(world.rt());
-        promptness.begin(NODE, Kind::Read).end(false);
-        assert_eq!(promptness.expected(NODE, Kind::Read), FAILURE_COST);
+        let latencies = Latencies::new(world.rt());
+        latencies.begin(NODE, Kind::Read).end(false);
+        assert_eq!(latencies.expected(NODE, Kind::Read), FAILURE_COST);
         world.run_for(SECOND);
-        assert_eq!(promptness.silence(NODE), SECOND);
+        assert_eq!(latencies.silence(NODE), SECOND);
         world.run_for(2 * HALF_LIFE - SECOND);
-        assert_eq!(promptness.silence(NODE), Duration::ZERO);
-        assert_eq!(promptness.expected(NODE, Kind::Read), FAILURE_COST / 4);
+        assert_eq!(latencies.silence(NODE), Duration::ZERO);
+        assert_eq!(latencies.expected(NODE, Kind::Read), FAILURE_COST / 4);
     }
 }
