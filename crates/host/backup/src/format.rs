@@ -43,7 +43,7 @@ impl Id {
 
     #[cfg(not(test))]
     pub fn random() -> Self {
-        let bytes = ring::rand::generate(&ring::rand::SystemRandom::new());
+        let bytes = aws_lc_rs::rand::generate(&aws_lc_rs::rand::SystemRandom::new());
         Self(u64::from_le_bytes(bytes.expect("the kernel has random numbers").expose()))
     }
 

@@ -2,8 +2,8 @@
 
 use std::fmt;
 
-use ring::rand::{SecureRandom, SystemRandom};
-use ring::{digest, hmac};
+use aws_lc_rs::rand::{SecureRandom, SystemRandom};
+use aws_lc_rs::{digest, hmac};
 
 use crate::authority::{Authority, PublicKey, trust_anchor};
 

@@ -96,13 +96,17 @@ fn every_call_refuses_and_names_an_unknown_parameter_or_field_at_any_depth() {
 }
 
 #[test]
-fn a_misspelt_limit_is_named_and_a_field_that_has_gone_says_what_to_do() {
+fn an_unknown_field_is_refused_with_its_name_and_advice() {
     let (_node, _server, address) = Pretend::serve("127.0.0.1:0", SECRET);
     let caller = Caller::new(&address, SECRET);
     let cases = [
         ("commands", json!({"set_limits": {"limits": {"iop": 5, "burst_seconds": 1}}}), "limits.iop"),
-        ("commands", json!({"create": {"size": 512, "cache": "writeback"}}), "every answered write is saved"),
-        ("reservation", json!({"migrate": {"to": "n1", "force": true}}), "an export of its own"),
+        (
+            "commands",
+            json!({"create": {"size": 512, "cache": "writeback"}}),
+            "/openapi.json lists the fields",
+        ),
+        ("reservation", json!({"migrate": {"to": "n1", "force": true}}), "/openapi.json lists the fields"),
     ];
     for (path, command, words) in cases {
         let ticket: Value = serde_json::from_str(&caller.call("POST", "/v1/disks/a/ticket", "").1).unwrap();

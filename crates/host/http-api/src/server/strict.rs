@@ -115,20 +115,9 @@ fn parse<T: DeserializeOwned>(json: &[u8]) -> Result<T, Fault> {
     });
     // Before any other complaint, since a field that is missing has most likely been misspelt.
     if let Some(path) = first_unknown {
-        return Err(unknown("field", &path, advice_on(&path)));
+        return Err(unknown("field", &path, "/openapi.json lists the fields"));
     }
     parsed.and_then(|value| reader.end().map(|()| value)).map_err(malformed)
-}
-
-/// For a field that an earlier release had, what to do instead.
-fn advice_on(path: &str) -> &'static str {
-    match path {
-        "command.cache" => "leave it out: there are no cache modes, since every answered write is saved",
-        "command.force" => {
-            "leave it out: `migrate` needs none, since it gives each node an export of its own"
-        }
-        _ => "/openapi.json lists the fields",
-    }
 }
 
 fn unknown(kind: &str, name: &str, advice: &str) -> Fault {

@@ -5,7 +5,6 @@ use std::path::PathBuf;
 use kelpie_http_api::{Client, ClientError};
 use kelpie_node_api::{DiskCommand, DiskDetails, Parent, check_size};
 
-use super::removed::Cache;
 use super::snapshot::SnapshotName;
 use super::transfer::{Reading, export, import};
 use super::{limit, list, mirror, reserve, tree};
@@ -21,8 +20,6 @@ pub enum Command {
         /// A multiple of 512 bytes, such as 10G
         #[arg(long)]
         size: Size,
-        #[command(flatten)]
-        cache: Cache,
     },
     /// List disks, with the bytes that each and its snapshots take
     #[command(visible_alias = "ls")]
@@ -79,8 +76,6 @@ pub enum Command {
         #[arg(value_name = "NAME@SNAP")]
         from: SnapshotName,
         new: String,
-        #[command(flatten)]
-        cache: Cache,
     },
     /// Give a clone its own copy of all that it shares
     Flatten { name: String },
@@ -104,8 +99,6 @@ pub enum Command {
         /// The raw image's exact size; it is refused if it has another. A pipe needs this, unless it carries a container
         #[arg(long)]
         size: Option<Size>,
-        #[command(flatten)]
-        cache: Cache,
     },
     /// Copy a disk or snapshot to a sparse raw image, a device, or - for stdout
     Export {
@@ -124,7 +117,7 @@ pub enum Command {
 impl Command {
     pub async fn run(self, client: &Client, output: Output) -> Result {
         match self {
-            Self::Create { name, size, cache: _ } => {
+            Self::Create { name, size } => {
                 check_size(size.0)?;
                 client.change(&name, DiskCommand::Create { size: size.0 }).await?;
                 output.done(format!("Created {name}, {size}."))
@@ -168,7 +161,7 @@ impl Command {
                 client.change(&name, delete).await?;
                 output.done(format!("Deleted {name}."))
             }
-            Self::Clone { from, new, cache: _ } => {
+            Self::Clone { from, new } => {
                 let (parent, snapshot) = from.checked()?;
                 client.change(&new, DiskCommand::Clone { parent, snapshot }).await?;
                 output.done(format!("Cloned {from} to {new}."))
@@ -180,7 +173,7 @@ impl Command {
             Self::Promote { name } => mirror::promote(client, &name, output).await,
             Self::Demote { name } => mirror::demote(client, &name, output).await,
             Self::Tree { name } => tree::run(client, name, output).await,
-            Self::Import { file, name, format, size, cache: _ } => {
+            Self::Import { file, name, format, size } => {
                 import::run(client, &file, &name, format, size.map(|size| size.0), output).await
             }
             Self::Export { name, file } => export::run(client, &name, &file, output).await,

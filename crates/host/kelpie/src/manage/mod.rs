@@ -11,7 +11,6 @@ mod limit;
 mod list;
 mod member;
 mod mirror;
-mod removed;
 mod reserve;
 mod restart;
 mod resume;

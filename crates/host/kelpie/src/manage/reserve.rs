@@ -80,8 +80,6 @@ pub struct Migrate {
     to: String,
     #[command(flatten)]
     socket: Socket,
-    #[command(flatten)]
-    force: super::removed::MigrateForce,
 }
 
 #[derive(clap::Args)]
