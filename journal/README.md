@@ -117,6 +117,7 @@ Each has the problem, the options and their figures, what was chosen, and what w
 | [api](api.md), [local-cluster](local-cluster.md), [runbook](runbook.md) | operating it |
 | [tokens](tokens.md) | TLS and bearer tokens in place of signed requests |
 | [changing-the-secret](changing-the-secret.md) | two secrets at once, and an authority that endorses the next |
+| [no format 10](no-format-10.md) | an old folder is converted on a peer's word or an operator's, so that no rolling upgrade strands a host |
 | [upgrades](upgrades.md) | one format in the epoch, a record of its layouts, and a stand-in for the next release |
 | [released-folders](released-folders.md) | keeping a release's bytes for every later one |
 | [backups](backups.md) | chains of increments, resuming, and pruning without a lock |

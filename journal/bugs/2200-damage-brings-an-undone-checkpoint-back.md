@@ -1,10 +1,6 @@
 # Bug 2200: damage to a keeper's files brings back a checkpoint of an undone history
 
-Status: partly fixed.
-
-Harm: data.
-
-Known issue: Until `cluster upgrade`, damage to a host's log files just after it rejoined from an undone history can bring that history's checkpoint back. Upgrade first, or empty such a host before it starts.
+Status: fixed.
 
 ## How it showed
 
@@ -19,7 +15,7 @@ The keeper counts as lost, but a takeover starts from the highest mark of any ke
 ## Fix
 
 The duty names the mark that was dropped, and the highest generation of the records (`keeper/disowned.rs`). A start drops those again. Storing the like in the new branch lifts the note first.
-That is a new layout, so format 10 has none. Only the last mark that was dropped is named.
+That is a new layout, so format 10 has none, and the bug stayed open until [no node ran on that](../no-format-10.md). Only the last mark that was dropped is named.
 
 These were only thought through:
 
@@ -30,4 +26,4 @@ These were only thought through:
 
 ## Tests
 
-`keeper::disowned::tests::damage_brings_nothing_of_another_branch_back`. The same in format 10, where the fix is off, is expected to fail.
+`keeper::disowned::tests::damage_brings_nothing_of_another_branch_back`. The same in format 10, where the fix was off, was an expected failure, and went with that format.

@@ -1,10 +1,6 @@
 # Bug 2401: keeping the branch of an interrupted resume gives up saved writes
 
-Status: partly fixed.
-
-Harm: data.
-
-Known issue: Until `cluster upgrade`, if a resume is cut short and one of its hosts then loses its folder, `accept-loss --keep` of that side gives up writes that only the absent hosts have. After the upgrade, that takes eight interruptions in a row.
+Status: fixed.
 
 ## How it showed
 
@@ -26,10 +22,14 @@ The count is the top byte of a number that rosters already had, so no layout cha
 | Compare the keepers' last records | That can't show which branch a generation is of. |
 | Mark the seats that were excused | It doesn't say how far to go back. |
 
-## What is left
+## Format 10, and eight interruptions
 
-A keeper of 0.2.0 drops its records on a retracted roster, and would misread the count, so both begin with `cluster upgrade`. And at most seven branches are retracted, so it takes eight interruptions in a row and then a loss to defeat this. An outside test did that with nine, and kept every write with six.
+A keeper of 0.2.0 drops its records on a retracted roster, and would misread the count, so both began with `cluster upgrade`. [No node runs on format 10 now](../no-format-10.md). A roster that format 10 left in mid-resume still counts nothing, until its log has been taken over once.
+
+At most seven branches are retracted, and an outside test defeated that with nine interruptions in a row and then a loss. `accept-loss --keep` now reads the rosters of the nodes that it names, and refuses if one has more unfinished branches than that.
+
+The way out is to keep the other side. That is an ordinary choice between two histories, and gives up any write that only the refused side has, as the refusal says. Merging the two was only thought through: the counts show that the other side is at the right depth, but not that it is the ancestor, and a drill's branch could be at that depth too.
 
 ## Tests
 
-In `interrupted_resumes`, the two tests of this bug lose writes with the rules taken out, and `so_it_does_before_the_cluster_is_upgraded` is expected to fail. The model now judges `--keep` wherever nothing was undone, and `histories_resume_cut_short_twice` loses a write without `KeepingIncludesTheParent`. No test cuts a salvage short while it retracts.
+In `interrupted_resumes`, the two tests of this bug lose writes with the rules taken out. `a_side_with_more_unfinished_branches_than_can_be_retracted_is_not_kept` has nine interruptions, is refused, and then reads every write from the other side. The model now judges `--keep` wherever nothing was undone, and `histories_resume_cut_short_twice` loses a write without `KeepingIncludesTheParent`. No test cuts a salvage short while it retracts.

@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 use crate::{Epoch, Member, State};
 
 /// The oldest format that this release can write. It reads an older folder only to convert it.
-pub const OLDEST_FORMAT: u32 = 10;
+pub const OLDEST_FORMAT: u32 = 11;
 pub const NEWEST_FORMAT: u32 = 12;
 
 /// The program that a node runs.

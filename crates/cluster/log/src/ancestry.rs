@@ -91,8 +91,8 @@ impl Ancestry {
         self.unnamed & UNNAMED_MAX
     }
 
-    /// How many of its newest branches, begun or proposed, are of takeovers that aren't known to have ended. It is
-    /// zero before format 11.
+    /// How many of its newest branches, begun or proposed, are of takeovers that aren't known to have ended. A roster
+    /// of format 9 or 10 has zero.
     fn unfinished(&self) -> u8 {
         (self.unnamed >> UNNAMED_BITS) as u8
     }
@@ -157,6 +157,13 @@ impl Ancestry {
             before.proposed.splice(..0, before.begun.pop());
         }
         (before != *self).then_some(before)
+    }
+
+    /// Whether more of its unfinished branches have begun than can be [retracted](Self::retracted).
+    pub fn is_beyond_retraction(&self) -> bool {
+        let before = self.retracted().unwrap_or_else(|| self.clone());
+        usize::from(before.unfinished()) > before.proposed.len()
+            && before.parent().is_none_or(|parent| parent.salvages == before.branch().salvages)
     }
 
     fn parent(&self) -> Option<BranchId> {
@@ -267,6 +274,22 @@ mod tests {
             let ancestor = ancestry(1..=depth, &[]);
             assert!(newest.supersedes(&ancestor) && !ancestor.supersedes(&newest), "{depth}");
         }
+    }
+
+    #[test]
+    fn unfinished_branches_are_either_all_retracted_or_said_to_be_too_many() {
+        for (settled, unfinished) in (0..12).flat_map(|settled| (1..300).map(move |count| (settled, count))) {
+            let mut latest = ancestry(1..=settled, &[]);
+            latest.settle();
+            let served = latest.branch();
+            for random in 100..100 + unfinished {
+                latest.propose(id(random));
+                latest.begin(id(random));
+            }
+            let falls_short = latest.retracted().unwrap().branch() != served;
+            assert_eq!((latest.is_beyond_retraction(), falls_short), (unfinished > 7, unfinished > 7));
+        }
+        assert!(!ancestry([], &Vec::from_iter(1..20)).is_beyond_retraction());
     }
 
     #[test]

@@ -4,9 +4,6 @@
 
 use kelpie_types::COPIES;
 
-/// From this format on, keepers blank their files, and tell takeovers which logs' ends are in doubt.
-pub const ENDS_FORMAT: u32 = 11;
-
 /// What a seat's answer shows of all that it has acknowledged.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum End {

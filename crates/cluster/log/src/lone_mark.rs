@@ -14,8 +14,6 @@ use crate::messages::Dismiss;
 use crate::record::Generation;
 use crate::{Logs, TakeoverError};
 
-const FORMAT_WITH_STRAND: u32 = 11;
-
 pub struct LoneCheckpoint {
     pub through: Position,
     pub state: Bytes,
@@ -47,8 +45,7 @@ impl Logs {
         answers: &Answers,
         lacks_data: impl AsyncFnOnce(LoneCheckpoint) -> Option<bool>,
     ) -> Result<(), TakeoverError> {
-        let Some(end) = answers.end_before_lone_mark().filter(|_| answers.view.format >= FORMAT_WITH_STRAND)
-        else {
+        let Some(end) = answers.end_before_lone_mark() else {
             return Ok(());
         };
         let keepers = Vec::from_iter(answers.holdings().map(|(node, _)| node));

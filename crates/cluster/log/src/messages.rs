@@ -392,11 +392,6 @@ pub(crate) struct AskRoom {
     pub claim: Claim,
 }
 
-impl AskRoom {
-    /// The first format in which keepers answer it.
-    pub const FORMAT: u32 = 11;
-}
-
 impl Call for AskRoom {
     const KIND: Kind = Kind::AskRoom;
     type Reply = bool;
@@ -434,7 +429,7 @@ pub(crate) enum Dismiss {
     Destroy(LogId),
     /// The generation found too few keepers to create the log, and has briefed none.
     Withdraw(LogId, Generation),
-    /// The generation found that only a salvage can go on from beyond this end. From format 11 on.
+    /// The generation found that only a salvage can go on from beyond this end.
     Strand(LogId, Generation, Stranding<LogEnd>),
 }
 

@@ -3,13 +3,12 @@
 use std::time::Duration;
 
 use futures::stream::FuturesUnordered;
-use futures::{FutureExt, StreamExt, TryFutureExt};
+use futures::{FutureExt, StreamExt};
 use kelpie_epoch::{Member, Sickness, State};
 use kelpie_peers::{Call, CallError, Reliable};
 use kelpie_types::{KEEPERS, LogId, NodeId, Set};
 
 use crate::answers::{Answers, Verdict};
-use crate::ends::ENDS_FORMAT;
 use crate::messages::{Ask, AskWithEnd};
 use crate::record::Generation;
 use crate::{Logs, PATIENCE};
@@ -88,11 +87,7 @@ impl Logs {
         let (mut broadcast, mut stop_at, mut is_asking_further) = (None, None, false);
         loop {
             for node in to_ask.drain(..).filter(|&node| asked.insert(node)) {
-                let ask = Ask { log, fence, durable };
-                let call = match view.format >= ENDS_FORMAT {
-                    true => self.ask_keeper(node, AskWithEnd(ask)).left_future(),
-                    false => self.ask_keeper(node, ask).map_ok(|standing| (standing, false)).right_future(),
-                };
+                let call = self.ask_keeper(node, AskWithEnd(Ask { log, fence, durable }));
                 let is_sick = view.sickness(node) == Some(Sickness::Network);
                 let is_last_resort = fence.is_some() && (is_sick || cut_off == Some(node));
                 calls.push(async move {

@@ -5,9 +5,6 @@ use crate::answers::{Answers, Trust};
 use crate::resume;
 use crate::roster::Roster;
 
-/// A keeper of an earlier format would drop what it has of a branch that is retracted.
-pub(crate) const RETRACTING_FORMAT: u32 = 11;
-
 impl Answers {
     fn rosters(&self) -> impl Iterator<Item = &Roster> {
         self.by_node.values().filter_map(|standing| standing.roster.as_ref())

@@ -20,7 +20,6 @@ use crate::messages::{
     Dismiss, Held, ListRecords, ListedRecords, ReadMark, Recall, is_storable_mark, is_storable_record,
 };
 use crate::record::{Generation, Mark, Payload, Record, RecordKind};
-use crate::retraction::RETRACTING_FORMAT;
 use crate::roster::{Roster, Seat, Stamp};
 use crate::salvage::Salvage;
 use crate::writer::{Inheritance, Writer};
@@ -422,9 +421,6 @@ pub(crate) fn restamp(
         let salvages = if verdict == Verdict::TooFew { answers.next_count_of_salvages() } else { 0 };
         roster.ancestry.propose(BranchId { salvages, random: random() });
         roster.is_branch_unrecorded = true;
-    }
-    if answers.view.format < RETRACTING_FORMAT {
-        roster.ancestry.settle();
     }
     let mut must_store = Vec::new();
     match verdict {

@@ -13,7 +13,6 @@ use kelpie_epoch::{Member, State, is_majority};
 use kelpie_node_api::Advice;
 use kelpie_types::{Lineage, NodeId};
 
-use crate::attestation::FIRST_FORMAT_WITH_MARGIN;
 use crate::ledger::Ledger;
 use crate::node::Node;
 use crate::quorum::QUORUM;
@@ -28,8 +27,6 @@ pub struct Attendance {
     /// Those of the epoch that aren't out.
     hosts: usize,
     unheard: BTreeSet<String>,
-    /// The members that last ran a release which asks for no margin.
-    pub without_margin: BTreeSet<NodeId>,
 }
 
 impl Attendance {
@@ -40,9 +37,7 @@ impl Attendance {
         if let Some(me) = ledger.member(me) {
             unheard.remove(&me.host);
         }
-        let is_old = |&node: &NodeId| node != me && !ledger.has_release_with(node, FIRST_FORMAT_WITH_MARGIN);
-        let may_be_old = ledger.members.iter().filter(|_| ledger.format < FIRST_FORMAT_WITH_MARGIN);
-        Self { hosts, unheard, without_margin: may_be_old.map(|it| it.id).filter(is_old).collect() }
+        Self { hosts, unheard }
     }
 
     fn heard(&self) -> usize {
@@ -59,14 +54,10 @@ impl Node {
     pub fn note_attendance(&self, peer: &Sender) {
         let (ledger, mut attendance) = (self.ledger(), self.attendance.borrow_mut());
         let Some(member) = ledger.member(peer.node).or_else(|| ledger.named(&peer.name)) else { return };
-        let is_new_release = match peer.release.newest_format < FIRST_FORMAT_WITH_MARGIN {
-            true => attendance.without_margin.insert(member.id),
-            false => attendance.without_margin.remove(&member.id),
-        };
         let is_new_host =
             ledger.lineage(peer.epoch()) == Lineage::Ancestor && attendance.unheard.remove(&member.host);
         drop(attendance);
-        if is_new_release || is_new_host {
+        if is_new_host {
             self.post_bulletin();
         }
     }

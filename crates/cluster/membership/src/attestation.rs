@@ -20,12 +20,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::RequestError;
 use crate::node::Node;
-use crate::operator::names;
 use crate::quorum::QUORUM;
 use crate::wire::{Answer, Ask, Envelope, Sender};
-
-/// Releases that lack this format ask for no margin, and know of no waiver.
-pub const FIRST_FORMAT_WITH_MARGIN: u32 = 11;
 
 /// The processes that may go on without a margin.
 pub type Waivers = BTreeMap<NodeId, Life>;
@@ -92,11 +88,7 @@ impl Node {
 
     pub fn is_attested(&self) -> bool {
         let has_word = self.was_told_to_resume() || (self.config.trust_drives && !self.awaits_majority());
-        // A release that asks for no margin would take any attested answer for a waived one.
-        let is_waived =
-            self.attestation.waivers.borrow().get(&self.identity.node) == Some(&self.identity.life);
-        let may_say_so = is_waived || self.attendance.borrow().without_margin.is_empty();
-        has_word && may_say_so && self.may_be_attested()
+        has_word && self.may_be_attested()
     }
 
     /// The word names one process, so that a late or repeated message can't cover a later boot.
@@ -129,15 +121,6 @@ impl Node {
         if eligible.len() < QUORUM {
             return Err(too_few(eligible.len(), &refuted));
         }
-        let old = Vec::from_iter(self.attendance.borrow().without_margin.iter().copied());
-        if margin == Margin::Kept && !old.is_empty() {
-            return Err(RequestError::Refused(format!(
-                "the release on {} keeps no margin. Start the missing hosts, or start those nodes with this release. \
-                 Failing that, `kelpie cluster resume --yes` goes on, and undoes saved writes if even one running host \
-                 is on older files than it last had",
-                names(&self.ledger(), &old)
-            )));
-        }
         let lives = Waivers::from_iter(eligible.iter().map(|reply| (reply.from.node, reply.from.life)));
         let attest = async |Reply { from, .. }: &Reply| {
             let reply = self.ask_to_attest(from.node, Some(from.life)).await;
@@ -148,14 +131,13 @@ impl Node {
         all_are_attested.then_some(()).ok_or(RequestError::Unknown)
     }
 
-    /// Says whether the process has them now, or needs none.
+    /// Says whether the process has them now.
     async fn send_waivers(self: &Rc<Self>, to: &Sender, lives: &Waivers) -> bool {
         if to.node == self.identity.node {
             return matches!(self.take_waivers(lives.clone()), Answer::Noted);
         }
         let has_noted = |it: Envelope<Answer>| it.from.life == to.life && matches!(it.body, Answer::Noted);
-        to.release.newest_format < FIRST_FORMAT_WITH_MARGIN
-            || self.ask_repeatedly(&to.address, Ask::WaiveMargin(lives.clone())).await.is_some_and(has_noted)
+        self.ask_repeatedly(&to.address, Ask::WaiveMargin(lives.clone())).await.is_some_and(has_noted)
     }
 
     /// Their answers may bring a newer epoch, whose newcomers are then asked too.

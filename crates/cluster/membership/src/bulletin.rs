@@ -38,11 +38,6 @@ impl Bulletin {
 }
 
 impl Membership {
-    /// The folder's format. Unlike a bulletin's, it is known before the node has joined.
-    pub fn stored_format(&self) -> u32 {
-        self.0.saver.stored_format()
-    }
-
     pub fn bulletins(&self) -> watch::Receiver<Bulletin> {
         self.0.post_bulletin();
         self.0.bulletins.subscribe()

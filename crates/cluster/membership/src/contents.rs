@@ -14,17 +14,12 @@
 //! | is gone             | none         | yes             | refused; may rejoin only if there is no store      |
 //! | is gone or has none | some         | any             | refused; may rejoin the label's cluster only       |
 
-use std::time::Duration;
-
-use bytes::Bytes;
-use futures::future::join_all;
-use kelpie_env::{Env, FileError, Lane, NetError};
+use kelpie_env::{Env, FileError};
 use kelpie_types::{ClusterId, EpochId, History, Lineage, NodeId, Provenance};
 
-use crate::folder::{Record, peek_with_format};
-use crate::{SERVICE, StartError, format_9};
-
-const HANDSHAKE_LIMIT: Duration = Duration::from_secs(3);
+use crate::conversion::check_may_convert;
+use crate::folder::peek_with_format;
+use crate::{Config, StartError};
 
 /// What a data folder has besides its identity.
 pub struct Contents {
@@ -66,27 +61,6 @@ impl FileLabel {
     }
 }
 
-/// The first save converts a folder of format 9, which the old release then can't open. So a node that couldn't join
-/// its cluster must find that out before. One voter that runs this release shows that the upgrade has begun.
-async fn check_old_release_has_stopped(
-    env: &Env,
-    Record { node, ledger, .. }: &Record,
-) -> Result<(), StartError> {
-    let others = ledger.members.iter().filter(|it| it.id != *node && ledger.voters.contains(&it.id));
-    let calls = others.map(async |voter| {
-        // The handshake decides, so there is nothing to ask.
-        let call = env.network.call(&voter.address, Lane::Control, Bytes::from_static(&[SERVICE]).into());
-        (&voter.address, env.rt.timeout(HANDSHAKE_LIMIT, call).await.unwrap_or(Err(NetError::Unreachable)))
-    });
-    let answers = join_all(calls).await;
-    match answers.iter().find(|(_, answer)| *answer == Err(NetError::WrongProtocol)) {
-        Some(&(address, _)) if answers.iter().all(|(_, answer)| answer.is_err()) => {
-            Err(StartError::WrongProtocol { address: address.clone() })
-        }
-        _ => Ok(()),
-    }
-}
-
 impl Contents {
     pub fn epochs(&self) -> Vec<FileLabel> {
         let logs = self.logs_epoch.map(|epoch| FileLabel { files: "wal*", epoch, node: None });
@@ -114,14 +88,16 @@ impl Contents {
     }
 
     /// Changes nothing. Gives the cluster of the folder's stored epoch, if it has one.
-    pub async fn check(&self, env: &Env) -> Result<Option<ClusterId>, StartError> {
+    pub async fn check(&self, env: &Env, config: &Config) -> Result<Option<ClusterId>, StartError> {
         if let Ok(Some(cluster)) = self.cluster() {
             self.check_files(cluster)?;
         }
         let (format, record) = peek_with_format(env).await?.unzip();
         if let Some(record) = &record {
-            if format == Some(format_9::FORMAT) {
-                check_old_release_has_stopped(env, record).await?;
+            if let Some(found) =
+                format.filter(|&it| it < config.release.oldest_format && record.ledger.number > 0)
+            {
+                check_may_convert(env, config, found, record).await?;
             }
             // An era that the identity lacks may yet be heard of.
             let history = record.history();

@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use kelpie_epoch::{Losses, Member, Release, Settings, Sickness, State, StopRefusal};
+use kelpie_epoch::{Losses, Member, OLDEST_FORMAT, Release, Settings, Sickness, State, StopRefusal};
 use kelpie_types::{COPIES, Incarnation, NodeId};
 
 use crate::ledger::{Amendment, Delta, Ledger};
@@ -44,6 +44,8 @@ fn takes_data(member: &Member) -> bool {
 
 impl<'a> Draft<'a> {
     pub fn new(base: &'a Ledger) -> Self {
+        // No difference records a conversion, so a member on the last release may have this epoch in an older format.
+        let restated = (base.format == OLDEST_FORMAT).then_some(Amendment::Format(OLDEST_FORMAT));
         Self {
             base,
             edits: BTreeMap::new(),
@@ -51,7 +53,7 @@ impl<'a> Draft<'a> {
             settings: base.settings.clone(),
             losses: base.losses.clone(),
             receipt: None,
-            amendments: Vec::new(),
+            amendments: Vec::from_iter(restated),
         }
     }
 

@@ -181,7 +181,7 @@ impl Saver {
                 Some((index, digest, _, Stored { serial, record })) => {
                     // After a kill the newest copy may exist only in the page cache.
                     files[index].sync().await?;
-                    (1 - index, serial, Some(digest), record)
+                    (1 - index, serial, Some(digest), record.converted_for(release))
                 }
                 None => (0, 0, None, Record::blank(rt)),
             };
@@ -306,7 +306,7 @@ mod tests {
     use kelpie_epoch::{NEWEST_FORMAT as FORMAT, OLDEST_FORMAT};
 
     use super::*;
-    use crate::Contents;
+    use crate::{Config, Contents};
 
     #[test]
     fn any_other_format_is_refused_and_left_alone() {
@@ -374,11 +374,29 @@ mod tests {
             logs_epoch,
             store_epoch,
         };
+        let config = Config {
+            name: "n3".into(),
+            address: "a:1".into(),
+            nbd_addresses: Default::default(),
+            host: "h3".into(),
+            host_is_default: false,
+            rack: String::new(),
+            weight: 1,
+            join: Vec::new(),
+            bootstrap: false,
+            convert: true,
+            repair_after: Duration::MAX,
+            trust_drives: false,
+            release: Release::this(),
+        };
         let env = machine.boot().env();
-        let refusal = world.run(contents.check(&Env { network: Rc::new(OldRelease), ..env.clone() }));
+        let refusal =
+            world.run(contents.check(&Env { network: Rc::new(OldRelease), ..env.clone() }, &config));
         assert!(matches!(refusal, Err(StartError::WrongProtocol { .. })), "{refusal:?}");
         assert_eq!(machine.drive().counters().bytes_written, 0);
-        assert!(world.run(contents.check(&env)).is_ok());
+        assert!(world.run(contents.check(&env, &config)).is_ok());
+        let unasked = world.run(contents.check(&env, &Config { convert: false, ..config }));
+        assert_eq!(unasked, Err(StartError::NotConverted { found: 9 }));
     }
 
     #[test]

@@ -143,6 +143,11 @@ impl Ledger {
         Some(Self { view: view_of(epoch)?, hash, is_established, changed, vacated, receipts })
     }
 
+    /// The same epoch, under the same stamp.
+    pub fn in_format(&self, format: u32) -> Self {
+        Self { view: View::new(Epoch { format, ..Epoch::clone(self) }), ..self.clone() }
+    }
+
     pub fn view(&self) -> Rc<View> {
         self.view.clone()
     }

@@ -11,6 +11,7 @@ mod attestation;
 mod bulletin;
 mod chair;
 mod contents;
+mod conversion;
 mod downtime;
 mod draft;
 mod eras;
@@ -89,6 +90,8 @@ pub struct Config {
     pub join: Vec<Address>,
     /// Found a cluster, unless the folder holds one or a `join` address answers for one.
     pub bootstrap: bool,
+    /// The operator says that every host has stopped, so a folder of an old format may be converted with no peer's word.
+    pub convert: bool,
     /// How long a node may be down before it is out.
     pub repair_after: Duration,
     /// This host's files are never restored, so each of its incarnations is [attested](Membership::is_attested).

@@ -78,7 +78,7 @@ pub enum Request {
         new: kelpie_epoch::SecretId,
         old: Vec<kelpie_epoch::OldSecret>,
     },
-    /// Changes nothing, but supersedes every earlier ticket for that command. It needs format 11.
+    /// Changes nothing, but supersedes every earlier ticket for that command.
     RecordRefusal {
         command: u64,
     },

@@ -10,7 +10,7 @@ use std::time::Duration;
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use kelpie_env::{Address, Env, FileError, Lane, NetError};
-use kelpie_types::{ClusterId, Life, Lineage, NodeId, codec};
+use kelpie_types::{ClusterId, Lineage, NodeId, codec};
 
 use crate::folder::{Record, Saver};
 use crate::ledger::Ledger;
@@ -80,7 +80,7 @@ pub async fn renew_identity(
     contents: &Contents,
     give_up_logs: impl AsyncFnOnce(OldLogs) -> Result<(), FileError>,
 ) -> Result<(), StartError> {
-    match contents.check(env).await {
+    match contents.check(env, config).await {
         Err(StartError::Damaged | StartError::IdentityGone) => {
             return replace_lost_identity(env, config, contents, give_up_logs).await;
         }
@@ -179,19 +179,7 @@ async fn ask_join_addresses(
     cluster: ClusterId,
     is_wanted: impl Fn(&Ledger) -> bool,
 ) -> Result<Option<Rc<Ledger>>, StartError> {
-    let from = Sender {
-        cluster: None,
-        is_established: false,
-        stamp: blank.ledger.stamp(),
-        era: blank.ledger.eras.current(),
-        contender: None,
-        node: blank.node,
-        life: Life(env.rt.random()),
-        name: config.name.clone(),
-        address: config.address.clone(),
-        release: config.release.clone(),
-        format: blank.ledger.format,
-    };
+    let from = Sender::stranger(env, config, blank);
     let request = codec::encode(&(SERVICE, Envelope { from: from.clone(), body: Ask::Fetch }));
     let ask = async |address: &Address| {
         let call = env.network.call(address, Lane::Control, request.clone().into());

@@ -11,7 +11,7 @@ use std::time::Duration;
 use kelpie_env::Instant;
 use kelpie_epoch::{Member, Release, State};
 use kelpie_node_api::Advice;
-use kelpie_types::NodeId;
+use kelpie_types::{Lineage, NodeId};
 
 use crate::node::Node;
 use crate::operator::names;
@@ -75,7 +75,10 @@ impl Node {
     pub fn shares_format_with(&self, peer: &Sender) -> bool {
         let is_stranger = peer.cluster.is_some() && !self.is_ours(peer);
         let me = if is_stranger { self.sender_for_strangers() } else { self.sender() };
-        let own = WrongRelease::of(&me, peer);
+        // This folder was converted, but its cluster has gone on in the old format.
+        let is_left_behind = self.is_ours(peer) && self.lineage(peer.epoch()) == Lineage::Ahead;
+        let format = if is_left_behind { 0 } else { me.format };
+        let own = WrongRelease::of(&Sender { format, ..me.clone() }, peer);
         let Some(wrong) = own.clone().or_else(|| WrongRelease::of(peer, &me)) else { return true };
         let is_news = self.recent_refusal().is_none();
         let mut refusals = self.refusals.borrow_mut();

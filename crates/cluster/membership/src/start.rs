@@ -77,6 +77,17 @@ pub enum StartError {
     )]
     OlderFormat { found: u32, known: u32 },
     #[error(
+        "{address} runs this cluster on format {format}, which this release lacks; nothing was changed. Start kelpie \
+         0.3.0 here again, and run `kelpie cluster upgrade` once every host runs that. Then come back to this release"
+    )]
+    ClusterNotUpgraded { format: u32, address: Address },
+    #[error(
+        "the data folder has format {found}, and no other host answers to show that the cluster has left that; nothing \
+         was changed. If it has, start this node again once they run. If not, start kelpie 0.3.0 and run `kelpie cluster \
+         upgrade`; or stop every host, and then start each once with --convert"
+    )]
+    NotConverted { found: u32 },
+    #[error(
         "the data folder belongs to cluster {ours}, but {address} answers for another cluster, {theirs}; \
          check --join and --data"
     )]

@@ -3,16 +3,17 @@
 use std::rc::Rc;
 
 use bytes::Bytes;
-use kelpie_env::{Address, Lane};
+use kelpie_env::{Address, Env, Lane};
 use kelpie_epoch::{Member, Release};
 use kelpie_types::{ClusterId, EpochId, EraId, Incarnation, Life, NodeId};
 use serde::{Deserialize, Serialize};
 
 use crate::acceptor::{Ballot, Proposal, Step};
 use crate::attestation::Waivers;
+use crate::folder::Record;
 use crate::ledger::{Delta, Ledger, Stamp};
 use crate::vouching::Testimony;
-use crate::{HeldSecrets, Request};
+use crate::{Config, HeldSecrets, Request};
 
 /// Heads every request and every reply, in every release.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -35,6 +36,23 @@ pub struct Sender {
 }
 
 impl Sender {
+    /// For a call that is made before the folder is opened, under a `blank` record.
+    pub fn stranger(env: &Env, config: &Config, blank: &Record) -> Self {
+        Self {
+            cluster: None,
+            is_established: false,
+            stamp: blank.ledger.stamp(),
+            era: blank.ledger.eras.current(),
+            contender: None,
+            node: blank.node,
+            life: Life(env.rt.random()),
+            name: config.name.clone(),
+            address: config.address.clone(),
+            release: config.release.clone(),
+            format: blank.ledger.format,
+        }
+    }
+
     pub fn epoch(&self) -> EpochId {
         EpochId { number: self.stamp.number, era: self.era }
     }
@@ -96,8 +114,7 @@ pub enum Ask {
     Force(Rc<Delta>),
     /// Which secrets do you have?
     Secrets,
-    /// An operator lets these attested processes go on without a margin. It is stored nowhere, so it is sent in any
-    /// format, but only to a release that has format 11.
+    /// An operator lets these attested processes go on without a margin.
     WaiveMargin(Waivers),
 }
 

@@ -58,8 +58,7 @@ impl Catalog {
 
     /// `prefix` is that of the token which asks, if it has one.
     pub(crate) fn rationed(&self, change: Change, prefix: Option<&str>) -> Query {
-        const SHARES_FORMAT: u32 = 11;
-        match prefix.filter(|_| self.peers.view().format >= SHARES_FORMAT) {
+        match prefix {
             Some(prefix) => Query::CustomersChange(change, prefix.into()),
             None => Query::Change(change),
         }

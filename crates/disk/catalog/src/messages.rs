@@ -67,7 +67,7 @@ pub(crate) enum Query {
     /// The disks that are found by way of links.
     Renamed,
     Summaries(Vec<DiskId>),
-    /// A change for a token with this prefix, whose names get only a share of the shard. From format 11 on.
+    /// A change for a token with this prefix, whose names get only a share of the shard.
     CustomersChange(Change, String),
 }
 

@@ -35,7 +35,7 @@ pub(crate) enum Command {
     /// so the asker must have just heard from those that this node is the writer.
     FindLastRollback,
     Reconnect,
-    /// From format 11 on, these two take the place of `Reconnect` and `Flatten`.
+    /// These two have taken the place of `Reconnect` and `Flatten`, which only a node in format 10 sends.
     ReconnectOnce {
         ticket: u64,
         seen: u64,

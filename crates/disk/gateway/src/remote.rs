@@ -17,8 +17,6 @@ const SEARCH: Duration = Duration::from_secs(6);
 /// The search goes on after this, since a disk must be reachable while the catalog is not.
 const CATALOG_TIMEOUT: Duration = Duration::from_secs(1);
 const RETRY: Duration = Duration::from_millis(100);
-/// The first format in which a flatten or a reconnect takes its ticket to the writer.
-const ERRANDS_FORMAT: u32 = 11;
 
 impl Gateway {
     async fn command(&self, disk: DiskId, command: Command, deadline: Instant) -> Result<Reply, Error> {
@@ -120,8 +118,11 @@ impl Gateway {
             self.await_snapshot(disk, name, deadline, |it| it.is_out_of_space).await?;
         let is_stored = snapshot.position <= description.settled;
         let is_of_mirror = description.meta.mirror.is_some();
-        let lease =
-            if is_of_mirror { Box::pin(self.lease(disk, snapshot.position, deadline)).await } else { None };
+        let lease = if is_of_mirror {
+            Some(Box::pin(self.lease(disk, snapshot.position, deadline)).await)
+        } else {
+            None
+        };
         Ok(OpenSnapshot::new(disk, snapshot, is_stored, lease))
     }
 
@@ -205,10 +206,7 @@ impl Gateway {
 
     /// One step of copying in what a clone inherits.
     pub async fn flatten(&self, disk: DiskId, ticket: Ticket, deadline: Instant) -> Result<(), Error> {
-        let command = match self.peers.view().format >= ERRANDS_FORMAT {
-            true => Command::FlattenUnlessRenamed { seen: ticket.disk_seen },
-            false => Command::Flatten,
-        };
+        let command = Command::FlattenUnlessRenamed { seen: ticket.disk_seen };
         self.command(disk, command, deadline).await.map(drop)
     }
 
@@ -219,11 +217,7 @@ impl Gateway {
         deadline: Instant,
     ) -> Result<(), Error> {
         let Ticket { id: ticket, disk_seen: seen, .. } = ticket;
-        if self.peers.view().format >= ERRANDS_FORMAT {
-            return self.command(disk, Command::ReconnectOnce { ticket, seen }, deadline).await.map(drop);
-        }
-        self.act(disk, ticket, seen, kelpie_inode::Errand::Reconnect.record(), deadline).await?;
-        self.command(disk, Command::Reconnect, deadline).await.map(drop)
+        self.command(disk, Command::ReconnectOnce { ticket, seen }, deadline).await.map(drop)
     }
 
     /// Lifts a clone's hold on its parent.

@@ -24,7 +24,6 @@ use serde::{Deserialize, Serialize};
 use tokio::sync::Mutex;
 
 use crate::Node;
-use crate::socket_grants::GRANTS_FORMAT;
 
 /// A release that has this format answers [`IsLeaving`]. That stores nothing, so the cluster needn't be using it yet.
 const FORMAT_MIN: u32 = 11;
@@ -83,7 +82,7 @@ impl Node {
     pub(crate) async fn receive_domain(&self, arrival: Arrival, asker: Option<Grantee>) -> Result<(), Error> {
         arrival.check()?;
         let prefix = asker.as_ref().and_then(|it| it.prefix.as_deref());
-        let asker = || asker.clone().filter(|_| self.peers.view().format >= GRANTS_FORMAT);
+        let asker = || asker.clone();
         let leaving = self.find_source(&arrival, prefix).await?;
         let receive = async |disk: &ArrivingDisk| {
             let from = leaving.iter().find(|it| it.place == disk.place).ok_or_else(|| missing(disk))?;

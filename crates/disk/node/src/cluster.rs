@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use futures::{StreamExt, stream};
 use kelpie_epoch::View;
+use kelpie_log::KnownRoster;
 use kelpie_membership::{Awaited, Margin, OrderTicket, Request, RequestError};
 use kelpie_node_api::{ClusterCommand, Error, Refusal};
 use kelpie_peers::{Call, Handling, Kind, WhileAlive, policy};
@@ -19,7 +20,7 @@ const FENCE_PATIENCE: Duration = Duration::from_secs(10);
 const SALVAGE_PAUSE: Duration = Duration::from_millis(2500);
 const SALVAGE_ROUNDS: usize = 4;
 const LOGS_AT_ONCE: usize = 16;
-const FORMAT_WITH_REFUSALS: u32 = 11;
+const KEEPERS_AT_ONCE: usize = 16;
 
 /// Has a node take over the stranded logs that it keeps.
 #[derive(Serialize, Deserialize)]
@@ -95,9 +96,6 @@ impl Node {
     /// Ends the command's earlier attempts, which may arrive once the reason to refuse it has gone. While the voters
     /// can't agree, the refusal stands unrecorded, since it is what tells the operator how to end that.
     async fn record_refusal(&self, command: u64) -> Result<(), Error> {
-        if self.peers.view().format < FORMAT_WITH_REFUSALS {
-            return Ok(());
-        }
         match self.membership.request(Request::RecordRefusal { command }).await {
             Ok(()) | Err(RequestError::Unavailable | RequestError::Refused(_)) => Ok(()),
             Err(RequestError::Unknown | RequestError::Superseded) => Err(Error::Unknown),
@@ -171,6 +169,7 @@ impl Node {
             ClusterCommand::KeepHistory { nodes } => {
                 let kept: Vec<_> = nodes.iter().map(|name| id_of(&view, name)).collect::<Result<_, _>>()?;
                 self.check_is_side_of_a_fork(&view, &kept).await?;
+                self.check_side_can_be_kept_whole(&view, &kept).await?;
                 return self.accept_loss(&view, &[], &kept, ticket).await;
             }
         };
@@ -204,6 +203,30 @@ impl Node {
             return Ok(());
         }
         Err(Refusal::Unsafe { why: "none of those nodes keeps a log that has two histories".into() })
+    }
+
+    /// A branch that has served nothing may have only part of its ancestors' records, so to keep it is to keep theirs.
+    /// A roster names too few of them for that after eight interrupted takeovers in a row.
+    async fn check_side_can_be_kept_whole(&self, view: &View, kept: &[NodeId]) -> Result<(), Refusal> {
+        let ask = async |&node| (view.name_of(node), self.ask_for_holdings(node).await);
+        let mut answers = stream::iter(kept).map(ask).buffered(KEEPERS_AT_ONCE);
+        while let Some((name, holdings)) = answers.next().await {
+            let why = match holdings {
+                None => format!("{name} doesn't answer; bring it back"),
+                Some(it)
+                    if it.logs.iter().flat_map(|it| &it.roster).any(KnownRoster::is_beyond_retraction) =>
+                {
+                    format!(
+                        "a log's recovery on {name} was cut short eight times or more, so its side may lack saved \
+                         writes that it was still copying. Keep the other side, which `kelpie status` names. That gives \
+                         up any writes which only this side has"
+                    )
+                }
+                Some(_) => continue,
+            };
+            return Err(Refusal::Unsafe { why });
+        }
+        Ok(())
     }
 
     async fn accept_loss(

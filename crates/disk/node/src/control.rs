@@ -47,7 +47,7 @@ impl Control for Node {
     }
 
     async fn open_for(&self, name: &str, to: Grantee) -> Result<Handle, Error> {
-        self.open_once(name, Some(crate::grants::Recipient::Token(to).into())).await
+        self.open_once(name, Some(to.into())).await
     }
 
     fn has_writing_guests(&self) -> bool {
@@ -73,7 +73,7 @@ impl Control for Node {
     ) -> Result<(), Error> {
         check_name(name)?;
         ticket.check_is_for(name)?;
-        let ticket = self.bind(ticket, &command);
+        let ticket = ticket.bound_to(&command);
         let (disk, deadline) = (ticket.disk.map(DiskId).ok_or(Refusal::NoSuchDisk), self.deadline());
         let named = |snapshot: String| check_name(&snapshot).map(|()| snapshot);
         let action = match command {
@@ -125,7 +125,7 @@ impl Control for Node {
         ticket: Ticket,
         asker: Option<Grantee>,
     ) -> Result<Option<Grant>, Error> {
-        let ticket = self.bind(ticket, &(name, &command));
+        let ticket = ticket.bound_to(&(name, &command));
         self.change_reservation(name, command, ticket, asker).await
     }
 

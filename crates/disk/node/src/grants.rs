@@ -1,14 +1,13 @@
 //! Ending the URLs and transfers that a token was given, when it ends or the disk leaves its prefix.
 
 use std::cell::RefCell;
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::rc::Rc;
 use std::sync::Arc;
 use std::time::Duration;
 
 use kelpie_env::{Instant, Signal};
-use kelpie_epoch::{TokenRecord, TokenRole};
-use kelpie_node_api::{Error, Grantee, Refusal, Tenant};
+use kelpie_node_api::{Error, Grantee, Refusal};
 use kelpie_types::DiskId;
 use tokio::sync::watch;
 
@@ -16,30 +15,6 @@ use crate::Node;
 
 /// A timer will do. While a connection is open nobody else can have its disk without ending it, so it learns nothing new.
 const LOOK_EVERY: Duration = Duration::from_secs(1);
-
-/// Whom a URL or a transfer was given to.
-pub(crate) enum Recipient {
-    Token(Grantee),
-    /// In format 10, a node that passes a request on doesn't say. So it may be any token that there was at that time.
-    Unnamed {
-        tokens: Arc<BTreeMap<String, TokenRecord>>,
-        time: u64,
-    },
-}
-
-impl Recipient {
-    fn token(&self) -> Option<&Grantee> {
-        if let Self::Token(grantee) = self { Some(grantee) } else { None }
-    }
-
-    fn prefix(&self) -> Option<&str> {
-        self.token()?.prefix.as_deref()
-    }
-
-    pub fn tenant(&self) -> Option<Tenant> {
-        self.token()?.tenant
-    }
-}
 
 /// The connections that rest on a token.
 #[derive(Default)]
@@ -50,7 +25,7 @@ pub(crate) struct Grants {
 }
 
 struct Connection {
-    grantee: Rc<Recipient>,
+    grantee: Rc<Grantee>,
     disk: DiskId,
     /// Dropping it has the front end hang up.
     right: watch::Sender<()>,
@@ -58,7 +33,7 @@ struct Connection {
 
 impl Grants {
     /// The sender is dropped when the connection is to end.
-    pub fn watch(&self, grantee: Rc<Recipient>, disk: DiskId) -> watch::Receiver<()> {
+    pub fn watch(&self, grantee: Rc<Grantee>, disk: DiskId) -> watch::Receiver<()> {
         let (right, withdrawal) = watch::channel(());
         let mut open = self.open.borrow_mut();
         if open.len() == open.capacity() {
@@ -71,24 +46,16 @@ impl Grants {
 }
 
 impl Node {
-    pub(crate) fn is_in_force(&self, recipient: &Recipient) -> bool {
-        let (view, now) = (self.peers.view(), self.rt().unix_time());
-        let is_listed = |name: &str, digest| view.tokens.get(name).is_some_and(|it| it.digest == digest);
-        let lasts = |expires: Option<u64>, time| expires.is_none_or(|at| time < at);
-        match recipient {
-            Recipient::Token(it) => {
-                (is_listed(&it.name, it.digest) || view.number < it.epoch) && lasts(it.expires, now)
-            }
-            Recipient::Unnamed { tokens, time } => (tokens.iter())
-                .filter(|(_, it)| matches!(it.role, TokenRole::DiskManager | TokenRole::Administrator))
-                .filter(|(_, it)| lasts(it.expires, *time))
-                .all(|(name, it)| is_listed(name, it.digest) && lasts(it.expires, now)),
-        }
+    pub(crate) fn is_in_force(&self, grantee: &Grantee) -> bool {
+        let view = self.peers.view();
+        let is_listed = view.tokens.get(&grantee.name).is_some_and(|it| it.digest == grantee.digest);
+        (is_listed || view.number < grantee.epoch)
+            && grantee.expires.is_none_or(|at| self.rt().unix_time() < at)
     }
 
     pub(crate) async fn check_grant(
         &self,
-        grantee: Option<&Recipient>,
+        grantee: Option<&Grantee>,
         disk: DiskId,
         deadline: Instant,
     ) -> Result<(), Error> {
@@ -103,7 +70,7 @@ impl Node {
                 None => Err(Error::Unavailable),
             }
         };
-        let holds = match grantee.prefix() {
+        let holds = match grantee.prefix.as_deref() {
             _ if !self.is_in_force(grantee) => false,
             Some(prefix) => Box::pin(reaches(prefix)).await?,
             None => true,
@@ -123,8 +90,7 @@ impl Node {
             let view = self.peers.view();
             if !Arc::ptr_eq(&tokens, &view.tokens) {
                 tokens = view.tokens.clone();
-                // The unnamed are too slow to check in bulk, and are refused when they are used.
-                self.urls.retain_for(|it| it.token().is_none() || self.is_in_force(it));
+                self.urls.retain_for(|it| self.is_in_force(it));
             }
             self.grants.open.borrow_mut().retain(|it| !it.right.is_closed() && self.is_in_force(&it.grantee));
             let _ = self.rt().timeout(LOOK_EVERY, views.changed()).await;
@@ -134,13 +100,14 @@ impl Node {
     async fn follow_renames(&self) {
         loop {
             self.rt().sleep(LOOK_EVERY).await;
-            let confined = |it: &Connection| it.grantee.prefix().map(|_| (it.disk, it.grantee.tenant()));
+            let confined =
+                |it: &Connection| it.grantee.prefix.as_deref().map(|_| (it.disk, it.grantee.tenant));
             // The answer may be too old for a token that connects meanwhile.
             let asked: BTreeSet<_> = self.grants.open.borrow().iter().filter_map(confined).collect();
             let names = self.catalog.names(asked.iter().map(|it| it.0).collect(), self.deadline()).await;
             self.grants.open.borrow_mut().retain(|it| {
-                let name = names.get(&it.disk).filter(|_| asked.contains(&(it.disk, it.grantee.tenant())));
-                name.zip(it.grantee.prefix()).is_none_or(|(name, prefix)| name.starts_with(prefix))
+                let name = names.get(&it.disk).filter(|_| asked.contains(&(it.disk, it.grantee.tenant)));
+                name.zip(it.grantee.prefix.as_deref()).is_none_or(|(name, prefix)| name.starts_with(prefix))
             });
         }
     }

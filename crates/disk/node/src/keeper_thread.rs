@@ -9,7 +9,6 @@ use std::rc::Rc;
 use bytes::Bytes;
 use futures::FutureExt;
 use kelpie_env::{Env, Files, Folder, Local, Message, Remote, Role, Service, Thread};
-use kelpie_log::ends::ENDS_FORMAT;
 use kelpie_log::{Keeper, Logs, Permits};
 use kelpie_membership::{Bulletin, Membership};
 use kelpie_peers::{Peers, Sibling};
@@ -51,7 +50,6 @@ struct Start {
     peers: ThreadPeers,
     life: Life,
     is_on_copy: bool,
-    format: u32,
     started: oneshot::Sender<RemoteKeeper>,
 }
 
@@ -62,9 +60,9 @@ impl OpenedKeeper {
         opened.await.expect(THREAD_LASTS)
     }
 
-    pub async fn start(self, peers: ThreadPeers, life: Life, is_on_copy: bool, format: u32) -> RemoteKeeper {
+    pub async fn start(self, peers: ThreadPeers, life: Life, is_on_copy: bool) -> RemoteKeeper {
         let (started, keeper) = oneshot::channel();
-        drop(self.start.send(Start { peers, life, is_on_copy, format, started }));
+        drop(self.start.send(Start { peers, life, is_on_copy, started }));
         keeper.await.expect(THREAD_LASTS)
     }
 }
@@ -73,16 +71,16 @@ async fn run(thread: Thread, me: NodeId, opened: oneshot::Sender<Result<OpenedKe
     let Thread { rt, network, open_files, serve } = thread;
     let Files { folder, run_dir, .. } = open_files();
     let marker = run_dir.marker(&format!("keeper-{me}"));
-    let (wal, mut recovered) = match Wal::open(rt.clone(), folder.clone(), marker).await {
+    let (wal, recovered) = match Wal::open(rt.clone(), folder.clone(), marker).await {
         Ok(found) => found,
         Err(error) => return drop(opened.send(Err(error))),
     };
     let (start, may_start) = oneshot::channel();
     let incarnation = recovered.incarnation;
     drop(opened.send(Ok(OpenedKeeper { cluster: wal.cluster(), epoch: wal.epoch(), incarnation, start })));
-    let Ok(Start { peers, life, is_on_copy, format, started }) = may_start.await else { return };
-    // In an earlier format no takeover hears of a doubt, so none could count it beside another loss.
-    recovered.is_incomplete |= recovered.is_end_unreadable && format < ENDS_FORMAT;
+    let Ok(Start { peers, life, is_on_copy, started }) = may_start.await else { return };
+    // Files that were converted from format 9 or 10 aren't blanked yet.
+    wal.begin_blanking();
 
     let is_attested = Rc::new(std::cell::Cell::new(false));
     let on_bulletin = {
@@ -91,10 +89,6 @@ async fn run(thread: Thread, me: NodeId, opened: oneshot::Sender<Result<OpenedKe
             is_attested.set(bulletin.is_attested);
             // So the files name an era before the keeper hears any call of it.
             bulletin.file_label.inspect(|&epoch| wal.set_epoch(epoch));
-            wal.set_format(bulletin.epoch.format.max(format));
-            if bulletin.epoch.format >= ENDS_FORMAT {
-                wal.begin_blanking();
-            }
         }
     };
     let membership = peers.membership();

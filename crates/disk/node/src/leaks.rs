@@ -44,7 +44,7 @@ pub(crate) struct Leaks {
     next: Option<ObjectId>,
 }
 
-/// The same, from format 11 on. The reply also says how many of the copies couldn't be judged.
+/// The same, with a reply that also says how many of the copies couldn't be judged.
 #[derive(Clone, Serialize, Deserialize)]
 pub(crate) struct JudgeCopies(FindLeaks);
 
@@ -81,10 +81,7 @@ impl Node {
         let mut unjudged = 0;
         loop {
             let request = FindLeaks { after, repair };
-            let reply = match self.peers.view().format {
-                11.. => self.peers.call(member.id, JudgeCopies(request)).await,
-                _ => self.peers.call(member.id, request).await.map(|it| (it, 0)),
-            };
+            let reply = self.peers.call(member.id, JudgeCopies(request)).await;
             let Ok((Leaks { found, next }, more_unjudged)) = reply else {
                 note(&mut report, || format!("{name} could not be searched for leaks"));
                 return report;

@@ -182,7 +182,7 @@ impl Node {
     /// Touches only the folder, unless that has files of an unknown era. The caller runs the heartbeats, on a thread of their own if it has threads.
     pub async fn open(env: Env, config: Config) -> Result<(Opening, Heartbeats), StartError> {
         let contents = label::contents_of(&*env.folder).await?;
-        let cluster = contents.check(&env).await?;
+        let cluster = contents.check(&env, &config.membership).await?;
         let give_up_logs = async |logs| ready_for_new_id(&env, logs).await;
         let (membership, heartbeats) = Membership::open(env.clone(), config.membership, give_up_logs).await?;
         membership.check_files(&contents.epochs()).await?;
@@ -225,9 +225,7 @@ impl Node {
         let gateway = Gateway::start(peers.clone(), logs.clone(), catalog.clone(), &common, 0);
         let (shards, unstarted) = shards::Shards::new(gateway.clone(), common);
         let thread_peers = ThreadPeers::new(&peers, &membership);
-        let keeper = keeper
-            .start(thread_peers.clone(), identity.life, membership.is_on_copy(), membership.stored_format())
-            .await;
+        let keeper = keeper.start(thread_peers.clone(), identity.life, membership.is_on_copy()).await;
         let node = Rc::new(Self {
             keeper,
             folder: env.folder.clone(),

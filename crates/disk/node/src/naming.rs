@@ -9,19 +9,7 @@ use kelpie_types::DiskId;
 
 use crate::Node;
 
-/// Releases that have this format bind each ticket to its command.
-const BINDING_FORMAT: u32 = 11;
-
 impl Node {
-    /// A repeat may go to any node, and all must give it the same id.
-    fn binds_tickets(&self) -> bool {
-        self.peers.view().members_without_format(BINDING_FORMAT).next().is_none()
-    }
-
-    pub(crate) fn bind(&self, ticket: Ticket, command: &impl serde::Serialize) -> Ticket {
-        if self.binds_tickets() { ticket.bound_to(command) } else { ticket }
-    }
-
     pub(crate) fn blank_ticket(&self, name: &str) -> Ticket {
         let id = self.rt().random() >> (u64::BITS - f64::MANTISSA_DIGITS);
         Ticket { id, name_checksum: Ticket::checksum_of(name), ..Ticket::default() }
@@ -66,7 +54,7 @@ impl Node {
         check_name(to)?;
         // No two renames may share an id, which the caller chooses. But of those that saw one count, only one begins.
         let unique = ticket.id << u32::BITS | u64::from(ticket.catalog_seen as u32);
-        let ticket = if self.binds_tickets() { Ticket { id: unique, ..ticket } } else { ticket };
+        let ticket = Ticket { id: unique, ..ticket };
         let deadline = self.deadline();
         let Some(prepared) = self.catalog.prepare_rename(disk, from, to, ticket, prefix, deadline).await?
         else {

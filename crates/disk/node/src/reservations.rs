@@ -16,7 +16,7 @@ use kelpie_peers::{AnyWay, policy};
 use kelpie_types::{DiskId, NodeId};
 
 use crate::Node;
-use crate::socket_grants::{CheckCustomersSocket, GRANTS_FORMAT};
+use crate::socket_grants::CheckCustomersSocket;
 use crate::sockets::{CheckSocket, UpdateSocket};
 
 const OWNER_LENGTH_MAX: usize = 256;
@@ -188,7 +188,7 @@ impl Node {
         let (node, id) = (change.node(), self.node_named(change.node())?);
         let Some(socket) = change.socket().cloned().map(Into::into) else { return Ok(()) };
         let (peers, check) = (&self.peers, CheckSocket { disk, socket });
-        let reply = match prefix.filter(|_| peers.view().format >= GRANTS_FORMAT) {
+        let reply = match prefix {
             Some(prefix) => peers.call(id, CheckCustomersSocket(check, prefix)).await,
             None => peers.call(id, check).await,
         };

@@ -18,7 +18,6 @@ use kelpie_types::{DiskId, NodeId};
 use serde::{Deserialize, Serialize};
 
 use crate::Node;
-use crate::grants::Recipient;
 use crate::sockets::SOCKETS_MAX;
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -182,7 +181,7 @@ impl Node {
         sockets: Vec<Listening>,
         asker: Option<Grantee>,
     ) -> Result<Vec<String>, Error> {
-        let asker = asker.filter(|it| it.prefix.is_some()).map(Recipient::Token);
+        let asker = asker.filter(|it| it.prefix.is_some());
         let is_askers = async |disk| match self.check_grant(asker.as_ref(), disk, self.deadline()).await {
             Err(Error::Refused(_)) => Ok(false),
             outcome => outcome.map(|()| true),

@@ -20,8 +20,6 @@ use crate::Node;
 use crate::snapshot_sockets::ChangeSnapshotSockets;
 
 const SILENCE: Duration = Duration::from_secs(3);
-/// The first format in which the sockets' own node judges the ticket.
-const TICKET_FORMAT: u32 = 11;
 
 /// For each ticket's disk, held from judging a command to carrying it out.
 pub(crate) type SnapshotLocks = RefCell<BTreeMap<Option<u64>, Rc<Mutex<()>>>>;
@@ -57,12 +55,7 @@ impl Node {
         ticket.check_is_for(change.names()?.0)?;
         let view = self.peers.view();
         let node = view.named(node).ok_or(Refusal::NoSuchNode)?.id;
-        let reply = if view.format >= TICKET_FORMAT {
-            self.peers.call(node, ChangeSocketsByTicket(change, ticket, asker)).await
-        } else {
-            self.spend_ticket(node, &change, ticket).await?;
-            self.peers.call(node, change).await
-        };
+        let reply = self.peers.call(node, ChangeSocketsByTicket(change, ticket, asker)).await;
         reply.map_err(|_| Error::Unknown)?
     }
 
@@ -74,16 +67,11 @@ impl Node {
         self.snapshot_locks.borrow_mut().retain(|_, lock| Rc::strong_count(lock) > 1);
         let lock = self.snapshot_locks.borrow_mut().entry(ticket.disk).or_default().clone();
         let _locked = lock.lock().await;
-        self.spend_ticket(self.peers.me(), &change, ticket).await?;
+        self.spend_ticket(&change, ticket).await?;
         self.change_sockets_for(asker, change).await
     }
 
-    async fn spend_ticket(
-        &self,
-        node: NodeId,
-        change: &ChangeSnapshotSockets,
-        ticket: Ticket,
-    ) -> Result<(), Error> {
+    async fn spend_ticket(&self, change: &ChangeSnapshotSockets, ticket: Ticket) -> Result<(), Error> {
         let ((name, snapshot), deadline) = (change.names()?, self.deadline());
         if self.catalog.look_up(name, deadline).await?.map(|disk| disk.id) != ticket.disk {
             return Err(Refusal::Superseded.into());
@@ -98,7 +86,7 @@ impl Node {
             description => description?,
         };
         let opens = matches!(change, ChangeSnapshotSockets::Open { .. });
-        let errand = |opens| Errand::SnapshotSockets { node: node.0, snapshot, opens };
+        let errand = |opens| Errand::SnapshotSockets { node: self.peers.me().0, snapshot, opens };
         if description.meta.may_have_run_since(errand(!opens), ticket.disk_seen) {
             return Err(Refusal::Superseded.into());
         }

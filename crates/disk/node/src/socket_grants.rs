@@ -14,13 +14,10 @@ use kelpie_types::{NodeId, codec};
 use serde::{Deserialize, Serialize};
 
 use crate::Node;
-use crate::grants::Recipient;
 use crate::sockets::{CheckSocket, SOCKETS_MAX};
 
 const FILE: &str = "socket-grants";
 const LOOK_EVERY: Duration = Duration::from_secs(1);
-/// The first format in which a socket's node is told who asks.
-pub(crate) const GRANTS_FORMAT: u32 = 11;
 
 /// A [`CheckSocket`] for a token with this prefix.
 #[derive(Clone, Serialize, Deserialize)]
@@ -106,7 +103,7 @@ impl Node {
             let mut kept = BTreeMap::new();
             for open in listeners.listening() {
                 let Some(owner) = owners.borrow().get(&open.export).cloned() else { continue };
-                if open.has_client || self.is_in_force(&Recipient::Token(owner.clone())) {
+                if open.has_client || self.is_in_force(&owner) {
                     kept.insert(open.export, owner);
                 } else {
                     listeners.close(&open.socket, &open.export);

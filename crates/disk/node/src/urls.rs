@@ -17,13 +17,10 @@ use kelpie_types::{DiskId, NodeId};
 use serde::{Deserialize, Serialize};
 
 use crate::cluster::id_of;
-use crate::grants::Recipient;
 use crate::{Handle, Node};
 
 /// Each takes about 500 bytes.
 pub const URLS_MAX: usize = 1 << 16;
-/// The first format in which nodes tell each other which token a URL is for.
-const GRANTEE_FORMAT: u32 = 11;
 const IDLE_TIME_MIN: Duration = Duration::from_secs(3600);
 const SWEEP_INTERVAL: Duration = Duration::from_secs(60);
 /// A node that doesn't answer a ping in this long is reported as unavailable.
@@ -45,14 +42,14 @@ struct Entry {
     /// It has had no connection since the first sweep after this.
     seen_in_use: Instant,
     /// Unset if it was asked for with the cluster's secret.
-    grantee: Option<Rc<Recipient>>,
+    grantee: Option<Rc<Grantee>>,
     _place: Share,
 }
 
 struct Found {
     token: u128,
     url: Arc<Url>,
-    grantee: Option<Rc<Recipient>>,
+    grantee: Option<Rc<Grantee>>,
 }
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -83,7 +80,7 @@ impl Urls {
         Self { template, entries: RefCell::default(), last_used: RefCell::default(), places, connections }
     }
 
-    pub fn retain_for(&self, is_in_force: impl Fn(&Recipient) -> bool) {
+    pub fn retain_for(&self, is_in_force: impl Fn(&Grantee) -> bool) {
         self.entries.borrow_mut().retain(|_, entry| entry.grantee.as_deref().is_none_or(&is_in_force));
     }
 
@@ -139,17 +136,11 @@ impl Node {
         let view = self.peers.view();
         let node = node.map(|node| id_of(&view, node)).transpose()?;
         let Some(node) = node.filter(|&node| node != self.peers.me()) else {
-            return self.issue_url(name, grantee.map(Recipient::Token)).await;
+            return self.issue_url(name, grantee).await;
         };
         let reply = match grantee {
-            Some(grantee) if view.format >= GRANTEE_FORMAT => {
-                self.peers.call(node, MakeUrlForToken(name.into(), grantee)).await
-            }
-            Some(Grantee { prefix: Some(_), .. }) => {
-                let why = "until `kelpie cluster upgrade`, a token with a prefix must ask that node itself for a URL";
-                return Err(Refusal::NotReady { why: why.into() }.into());
-            }
-            _ => self.peers.call(node, MakeUrl(name.into())).await,
+            Some(grantee) => self.peers.call(node, MakeUrlForToken(name.into(), grantee)).await,
+            None => self.peers.call(node, MakeUrl(name.into())).await,
         };
         reply.map_err(|_| Error::Unavailable)?
     }
@@ -159,9 +150,7 @@ impl Node {
         _: NodeId,
         request: MakeUrl,
     ) -> Result<DiskUrl, Error> {
-        let view = self.peers.view();
-        let unnamed = Recipient::Unnamed { tokens: view.tokens.clone(), time: self.rt().unix_time() };
-        self.issue_url(&request.0, (view.format < GRANTEE_FORMAT).then_some(unnamed)).await
+        self.issue_url(&request.0, None).await
     }
 
     pub(crate) async fn issue_url_for_peers_token(
@@ -169,14 +158,14 @@ impl Node {
         _: NodeId,
         MakeUrlForToken(name, grantee): MakeUrlForToken,
     ) -> Result<DiskUrl, Error> {
-        self.issue_url(&name, Some(Recipient::Token(grantee))).await
+        self.issue_url(&name, Some(grantee)).await
     }
 
-    async fn issue_url(&self, name: &str, grantee: Option<Recipient>) -> Result<DiskUrl, Error> {
+    async fn issue_url(&self, name: &str, grantee: Option<Grantee>) -> Result<DiskUrl, Error> {
         let node = || self.peers.view().name_of(self.peers.me());
         let template = self.urls.template.as_ref().ok_or_else(|| Refusal::NoNbdAddress { node: node() })?;
         let url = self.resolve(name, self.deadline()).await?;
-        let (places, tenant) = (&self.urls.places, grantee.as_ref().and_then(|it| it.tenant()));
+        let (places, tenant) = (&self.urls.places, grantee.as_ref().and_then(|it| it.tenant));
         let Some(place) = places.take(tenant) else {
             let limit = tenant.map_or(URLS_MAX, |tenant| places.held_by(tenant)) as u64;
             return Err(Refusal::TooManyUrls { node: node(), limit }.into());
@@ -213,7 +202,7 @@ impl Node {
     async fn open_granted(
         &self,
         url: Arc<Url>,
-        grantee: Option<Rc<Recipient>>,
+        grantee: Option<Rc<Grantee>>,
         deadline: Instant,
     ) -> Result<Handle, Error> {
         let disk = url.disk;
@@ -225,11 +214,7 @@ impl Node {
     }
 
     /// By a URL that nobody is told, so that it is used once.
-    pub(crate) async fn open_once(
-        &self,
-        name: &str,
-        grantee: Option<Rc<Recipient>>,
-    ) -> Result<Handle, Error> {
+    pub(crate) async fn open_once(&self, name: &str, grantee: Option<Rc<Grantee>>) -> Result<Handle, Error> {
         let deadline = self.deadline();
         loop {
             let url = self.resolve_for_transfer(name, deadline).await?;
@@ -269,7 +254,7 @@ impl Node {
         let Found { token, url, grantee } = self.urls.find(export, self.rt().now())?;
         // The operator's URLs go to other people's tools too, so each is a tenant by itself.
         let by_itself = std::array::from_fn(|index| token.rotate_right(u8::BITS * index as u32) as u8);
-        let tenant = grantee.as_ref().and_then(|it| it.tenant()).unwrap_or(by_itself);
+        let tenant = grantee.as_ref().and_then(|it| it.tenant).unwrap_or(by_itself);
         let share = self.urls.connections.borrow().take(Some(tenant));
         let share = share.ok_or_else(|| Refusal::TooManyConnections {
             node: self.peers.view().name_of(self.peers.me()),

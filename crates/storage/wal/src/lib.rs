@@ -67,8 +67,6 @@ pub struct Recovered {
     /// What was in a last frame that is probably torn, but may have been synced and then damaged.
     /// Every later open says so too, at least until [`Wal::have_noted_dropped`].
     pub dropped: Dropped,
-    /// Some of that is on a bad sector. Only this open says so.
-    pub is_end_unreadable: bool,
     /// The same as at the last open, if it is certain that nothing has been lost since.
     pub incarnation: Incarnation,
 }
@@ -170,15 +168,6 @@ impl Wal {
         if !std::mem::replace(&mut self.shared.state.borrow_mut().blanks, true) {
             self.shared.upkeep_due.notify();
         }
-    }
-
-    /// The newest format that entries may be put in, as the caller last said. It is zero until then.
-    pub fn format(&self) -> u32 {
-        self.shared.state.borrow().format
-    }
-
-    pub fn set_format(&self, format: u32) {
-        self.shared.state.borrow_mut().format = format;
     }
 
     /// The cluster whose logs it has, once it has been labelled.

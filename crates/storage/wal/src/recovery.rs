@@ -112,8 +112,7 @@ pub async fn recover(
     let noted = Progress::load(&*marker);
     let noted_before = noted.map_or(0, |noted| noted.synced.serial + 1);
     let to_wipe = replay.finish(manifest.sealed_before.max(noted_before))?;
-    let (may_hide_a_frame, has_bad_end) =
-        (replay.may_hide_a_frame, replay.bad_pages_past_end().next().is_some());
+    let may_hide_a_frame = replay.may_hide_a_frame;
     let entries = replay.index.heads().collect();
 
     let Replay { index, next_put, next_serial, latest, is_incomplete, ruined, torn_logs, .. } = replay;
@@ -154,8 +153,7 @@ pub async fn recover(
     }
     janitor.clear_away(unlisted).await?;
     janitor.stock_up().await?;
-    let is_end_unreadable = is_in_doubt && has_bad_end;
-    Ok((janitor, Recovered { entries, ruined, is_incomplete, dropped, is_end_unreadable, incarnation }))
+    Ok((janitor, Recovered { entries, ruined, is_incomplete, dropped, incarnation }))
 }
 
 impl Replay {

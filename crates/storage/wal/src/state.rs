@@ -107,7 +107,6 @@ pub struct State {
     pub demand: Demand,
     /// Segments are to be [blanked](crate::blank) before they are listed.
     pub blanks: bool,
-    pub format: u32,
     /// The size of the segments that will be spares once they are blanked and the manifest is saved.
     pub recycling: u64,
     pub largest_recycling: u64,
@@ -162,7 +161,6 @@ impl State {
             cleaner_is_stuck: false,
             demand: Demand::default(),
             blanks: false,
-            format: 0,
             recycling: 0,
             largest_recycling: 0,
             awaited: 0,

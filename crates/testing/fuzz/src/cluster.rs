@@ -40,6 +40,7 @@ pub fn membership_config(index: usize) -> kelpie_membership::Config {
         host_is_default: false,
         bootstrap: index == 0,
         repair_after: Duration::from_secs(60),
+        convert: false,
         trust_drives: false,
         release: kelpie_membership::Release::this(),
     }

@@ -312,8 +312,11 @@ impl Cluster {
             join,
             host_is_default: false,
             bootstrap,
+            convert: false,
             trust_drives: self.layout.trust_drives,
             release: kelpie_membership::Release {
+                oldest_format: (self.newest_format.get() - u32::from(self.layout.older_nodes > 0))
+                    .min(kelpie_membership::Release::this().oldest_format),
                 newest_format: self.newest_format.get() - u32::from(index < self.layout.older_nodes),
                 ..kelpie_membership::Release::this()
             },

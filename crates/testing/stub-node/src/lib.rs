@@ -77,8 +77,8 @@ impl Pretend {
         let status = Status {
             health: Health::Ok,
             epoch: 1,
-            format: 10,
-            newest_format: 10,
+            format: 12,
+            newest_format: 12,
             voters: Vec::new(),
             nodes: Vec::new(),
             recovery: Default::default(),

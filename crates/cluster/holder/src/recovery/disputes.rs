@@ -19,12 +19,9 @@ use kelpie_store::Evidence;
 use kelpie_types::{COPIES, Coverage, DiskId, Map, NodeId, ObjectId, Position};
 
 use super::offer::{Batch, Copies, FETCHES_PER_NODE, Job, copies_of};
-use crate::messages::{Dispute, EVIDENCE_PER_MESSAGE, FindDamage, Reconcile, Reconciled};
-use crate::policies::REPAIR;
+use crate::messages::{Dispute, EVIDENCE_PER_MESSAGE, Reconcile, Reconciled};
 use crate::{Auditor, Holder};
 
-/// The first format in which every node reads its blocks before it answers a [`Reconcile`].
-const READS_TO_RECONCILE: u32 = 11;
 const DISKS_AT_ONCE: usize = 16;
 /// Beyond this many disks, the answers are forgotten and asked for again.
 const REMEMBERED_MAX: usize = 1 << 16;
@@ -120,10 +117,6 @@ impl Holder {
     ) -> Option<BTreeSet<(u16, Position)>> {
         let ask = async |&target: &NodeId| {
             let mut lacking = BTreeSet::new();
-            if self.drops_on_a_claim(target) {
-                let call = self.peers.call(target, FindDamage(object).with(REPAIR));
-                lacking = call.await.ok()??.blocks;
-            }
             for piece in evidence.pieces(EVIDENCE_PER_MESSAGE) {
                 let call = self.peers.call(target, Reconcile(object, piece));
                 lacking.extend(call.await.ok()?.filter(|reply| reply.epoch == view.number)?.lacking);
@@ -132,14 +125,6 @@ impl Holder {
         };
         let replies: Option<Vec<_>> = join_all(targets.iter().map(ask)).await.into_iter().collect();
         Some(replies?.into_iter().flatten().collect())
-    }
-
-    /// Whether the node runs a release that drops its copy as soon as the homes say that they cover it. That one
-    /// also reconciles without reading.
-    pub(super) fn drops_on_a_claim(&self, node: NodeId) -> bool {
-        let view = self.peers.view();
-        view.format < READS_TO_RECONCILE
-            && view.releases.get(&node).is_none_or(|release| release.newest_format < READS_TO_RECONCILE)
     }
 
     /// A restore loses records too, and no holder can tell that from a power cut. The survey sees what it has cost.

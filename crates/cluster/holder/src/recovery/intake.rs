@@ -180,14 +180,8 @@ impl Holder {
             .then(|| self.intake.filling.rate())
     }
 
-    pub(crate) async fn consider_offer(self: Rc<Self>, source: NodeId, Offer(copies): Offer) -> Comparison {
-        let is_credulous = self.drops_on_a_claim(source);
-        let matches = copies.iter().map(|(object, coverage)| match self.matches(*object, coverage) {
-            // If it means to drop its own, it then asks for a fetch, which reads this one.
-            Match::Covered if is_credulous => Match::Damaged,
-            found => found,
-        });
-        let matches = matches.collect();
+    pub(crate) async fn consider_offer(self: Rc<Self>, _: NodeId, Offer(copies): Offer) -> Comparison {
+        let matches = copies.iter().map(|(object, coverage)| self.matches(*object, coverage)).collect();
         Comparison { epoch: self.peers.view().number, matches }
     }
 
@@ -219,10 +213,7 @@ impl Holder {
                 return;
             };
             self.complete(&fetch).await;
-            let may_answer = fetch.urgent
-                || !self.drops_on_a_claim(fetch.source)
-                || self.store.find_damage(fetch.object).await.is_ok_and(|it| it.blocks.is_empty());
-            let is_covered = may_answer && self.matches(fetch.object, &fetch.coverage) == Match::Covered;
+            let is_covered = self.matches(fetch.object, &fetch.coverage) == Match::Covered;
             let _ = reply.send(is_covered.then(|| self.peers.view().number));
         });
         answer.await.ok()?

@@ -32,6 +32,11 @@ impl KnownRoster {
         self.0.is_at_least(&other.0) && !other.0.is_at_least(&self.0)
     }
 
+    /// Whether a salvage that keeps its branch can't also keep all that the branch has yet to copy from its ancestors.
+    pub fn is_beyond_retraction(&self) -> bool {
+        self.0.provisional && self.0.ancestry.is_beyond_retraction()
+    }
+
     /// The keepers, and during a move their successors too.
     pub fn sets(&self) -> impl Iterator<Item = Vec<NodeId>> {
         self.0.sets().map(|set| set.iter().map(|seat| seat.node).collect())

@@ -11,9 +11,7 @@ use serde::{Deserialize, Serialize};
 use super::kept::Duty;
 use crate::record::{Generation, MarkHead};
 
-/// The first format in which a duty may have this.
-pub(super) const DISOWNING_FORMAT: u32 = 11;
-/// Comes before such a duty, where format 9 has a random id.
+/// Comes before a duty that has this, where format 9 has a random id.
 const DISOWNING_TAG: NodeId = NodeId(u64::MAX - 1);
 
 #[derive(Clone, Copy, Default, PartialEq, Serialize, Deserialize)]
@@ -66,14 +64,13 @@ mod tests {
 
     /// A keeper of an undone branch joins the real one, and is sent a mark at `through` and a record after it. Gives the
     /// positions that it then has after a power cut, which may have erased the frame with all that.
-    fn positions_after_a_start(format: u32, through: u64, is_erased: bool) -> Vec<u64> {
+    fn positions_after_a_start(through: u64, is_erased: bool) -> Vec<u64> {
         let world = World::new(0);
         let machine = world.machine("keeper");
         let open = || {
             let env = machine.boot().env();
             let (wal, recovered) =
                 world.run(Wal::open(env.rt.clone(), env.folder, env.run_dir.marker("wal"))).unwrap();
-            wal.set_format(format);
             (loading::load(&env.rt, &wal, recovered).logs, wal)
         };
         let ((_, wal), mut kept, author) = (open(), Kept::new(LOG), Generation { round: 1, life: Life(1) });
@@ -106,20 +103,13 @@ mod tests {
     /// Bug 2200.
     #[test]
     fn damage_brings_nothing_of_another_branch_back() {
-        assert_eq!(positions_after_a_start(DISOWNING_FORMAT, 5, true), [0; 0]);
-    }
-
-    // Known issue: bug 2200.
-    #[test]
-    #[should_panic(expected = "an undone checkpoint is back")]
-    fn damage_brings_nothing_of_another_branch_back_in_format_10() {
-        assert!(!positions_after_a_start(10, 5, true).contains(&UNDONE), "an undone checkpoint is back");
+        assert_eq!(positions_after_a_start(5, true), [0; 0]);
     }
 
     #[test]
     fn what_the_new_branch_sends_is_kept_even_if_it_is_like_what_was_dropped() {
         for through in [5, UNDONE] {
-            assert_eq!(positions_after_a_start(DISOWNING_FORMAT, through, false), [through, through + 1]);
+            assert_eq!(positions_after_a_start(through, false), [through, through + 1]);
         }
     }
 }

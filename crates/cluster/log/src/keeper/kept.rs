@@ -9,7 +9,7 @@ use kelpie_types::{LogId, NodeId, Position, codec};
 use kelpie_wal::{Key, Wal};
 use serde::{Deserialize, Serialize};
 
-use super::disowned::{DISOWNING_FORMAT, Disowned};
+use super::disowned::Disowned;
 use super::pointers::FormerPeers;
 use super::stranded::{Finding, SetAside};
 use crate::ancestry::{BranchId, Stranding};
@@ -194,7 +194,7 @@ impl Kept {
     /// Readies it for a seat in the branch, and gives the tenure. It keeps only what is known to be of that branch.
     pub fn join(&mut self, wal: &Wal, branch: BranchId, new_tenure: impl FnOnce() -> u64) -> u64 {
         let is_on_branch = self.is_on(branch);
-        self.disown_unless_on(wal, branch);
+        self.disown_unless_on(branch);
         if !is_on_branch || self.duty.roster.is_none() {
             self.duty.joining = Some(branch);
         }
@@ -374,7 +374,7 @@ impl Kept {
     }
 
     pub fn retire(&mut self, wal: &Wal, roster: Roster) {
-        self.disown_unless_on(wal, roster.ancestry.branch());
+        self.disown_unless_on(roster.ancestry.branch());
         (self.duty.tenure, self.duty.stranding) = (None, None);
         (self.duty.roster, self.duty.joining) = (Some(roster), None);
         self.duty.reaccepted.clear();
@@ -383,8 +383,8 @@ impl Kept {
     }
 
     /// For contents that are about to be dropped if they are of another branch.
-    fn disown_unless_on(&mut self, wal: &Wal, branch: BranchId) {
-        if !self.is_on(branch) && wal.format() >= DISOWNING_FORMAT {
+    fn disown_unless_on(&mut self, branch: BranchId) {
+        if !self.is_on(branch) {
             let Disowned { mark, accepted } = self.disowned;
             self.disowned = Disowned {
                 mark: self.mark.map(|mark| (mark.through, mark.author)).or(mark),

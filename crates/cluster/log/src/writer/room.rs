@@ -60,10 +60,6 @@ impl Writer {
     pub async fn has_room(&self, claim: Claim, bytes: usize) -> bool {
         let shared = &self.shared;
         let ask = AskRoom { bytes: (bytes + MARGIN).try_into().unwrap_or(u32::MAX), claim };
-        if shared.logs.peers().view().format < AskRoom::FORMAT {
-            // Keepers tell only of guests' room, and what makes room must be tried without that.
-            return claim > Claim::Note || self.room().await >= u64::from(ask.bytes);
-        }
         let (peers, seats) = (shared.logs.peers(), shared.state.borrow().members.seats(|it| !it.gone));
         let ask_of = async |seat: Seat| (seat, peers.call(seat.node, ask).await);
         let (mut answers, mut roomy) =

@@ -21,7 +21,6 @@ pub struct Plan {
     pub(super) cluster: ClusterId,
     pub(super) stamp: Stamp,
     pub(super) eras: Eras,
-    pub(super) format: u32,
     pub(super) neighbours: Vec<Peer>,
     /// The other voters. Pinged while no neighbour answers, to learn on which side the fault is.
     pub(super) witnesses: Vec<Peer>,
@@ -48,7 +47,6 @@ impl Plan {
             cluster: ledger.cluster,
             stamp: ledger.stamp(),
             eras: ledger.eras.clone(),
-            format: ledger.format,
             neighbours: peers(&Ring::new(ledger).neighbours(me)),
             witnesses: peers(&ledger.voters),
             news: peers(&news),

@@ -20,8 +20,6 @@ const MISSES_HEARD: u64 = 2;
 pub(super) const BEATS_STUCK: u64 = 20;
 /// The node is busy for this many beats after its main thread has missed one.
 const BEATS_BUSY: u64 = 10;
-/// The first format in which an answer can say so.
-const BUSY_FORMAT: u32 = 11;
 
 #[derive(Serialize, Deserialize)]
 struct Datagram {
@@ -126,8 +124,7 @@ impl Watcher {
         }
         match body {
             Body::Ping(challenge) if self.beats_ignored < BEATS_STUCK => {
-                let says_busy = self.is_busy() && self.plan.format >= BUSY_FORMAT;
-                let answer = if says_busy { Body::BusyAnswer } else { Body::Answer };
+                let answer = if self.is_busy() { Body::BusyAnswer } else { Body::Answer };
                 self.send(&Peer { id: from, address }, answer(challenge));
             }
             // A node whose calls are refused must be marked down.

@@ -101,6 +101,7 @@ impl Cluster {
             host_is_default: false,
             bootstrap: index == 0,
             repair_after: secs(60),
+            convert: false,
             trust_drives: false,
             release: kelpie_epoch::Release::this(),
         };

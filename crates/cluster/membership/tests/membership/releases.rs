@@ -4,14 +4,14 @@ use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use kelpie_epoch::{Release, State};
-use kelpie_membership::{Margin, Request, RequestError, StartError};
+use kelpie_membership::{Request, RequestError, StartError};
 
 use crate::cluster::{ABANDONED, Cluster, secs};
 
-const UPGRADE: Request = Request::Upgrade { format: 11 };
-const OLD: RangeInclusive<u32> = 10..=10;
-const NEW: RangeInclusive<u32> = 10..=11;
-const NEWER: RangeInclusive<u32> = 11..=12;
+const UPGRADE: Request = Request::Upgrade { format: 12 };
+const OLD: RangeInclusive<u32> = 11..=11;
+const NEW: RangeInclusive<u32> = 11..=12;
+const NEWER: RangeInclusive<u32> = 12..=13;
 
 fn install(cluster: &mut Cluster, index: usize, formats: RangeInclusive<u32>) {
     let (oldest_format, newest_format) = formats.into_inner();
@@ -34,7 +34,7 @@ fn all_on_new_release(seed: u64, count: usize) -> Cluster {
 fn assert_upgrade_is_refused(cluster: &Cluster, words: &str) {
     let outcome = cluster.request(0, UPGRADE);
     assert!(matches!(&outcome, Err(RequestError::Refused(why)) if why.contains(words)), "{outcome:?}");
-    assert_eq!(cluster.newest().format, 10);
+    assert_eq!(cluster.newest().format, 11);
 }
 
 #[track_caller]
@@ -51,17 +51,17 @@ fn a_release_can_be_taken_back_until_the_upgrade_and_not_after() {
     assert_upgrade_is_refused(&cluster, "on n4 isn't known");
     install(&mut cluster, 4, OLD);
     cluster.settle(secs(20));
-    assert_eq!(cluster.newest().releases[&cluster.id(4)].version, "0.10.0");
-    assert_upgrade_is_refused(&cluster, "on n4 lacks format 11");
+    assert_eq!(cluster.newest().releases[&cluster.id(4)].version, "0.11.0");
+    assert_upgrade_is_refused(&cluster, "on n4 lacks format 12");
 
     install(&mut cluster, 4, NEW);
     cluster.settle(secs(20));
     assert_eq!(cluster.request(0, UPGRADE), Ok(()));
-    cluster.until(secs(10), |cluster| cluster.view(4).format == 11);
-    assert_eq!(refused_start(&mut cluster, 4, OLD), StartError::NewerFormat { found: 11, known: 10 });
+    cluster.until(secs(10), |cluster| cluster.view(4).format == 12);
+    assert_eq!(refused_start(&mut cluster, 4, OLD), StartError::NewerFormat { found: 12, known: 11 });
     install(&mut cluster, 4, NEWER);
     cluster.settle(secs(20));
-    assert_eq!(cluster.newest().format, 11);
+    assert_eq!(cluster.newest().format, 12);
 }
 
 /// Bug 2602.
@@ -74,7 +74,7 @@ fn an_emptied_founder_on_the_new_release_keeps_no_old_member_from_starting() {
     cluster.machine(0).drive().wipe();
     install(&mut cluster, 0, NEW);
     cluster.run_for(secs(5));
-    assert_eq!(cluster.view(0).format, 11);
+    assert_eq!(cluster.view(0).format, 12);
     let mistaken = cluster.machine(0).process().expect("it runs");
     for index in 1..5 {
         cluster.start(index);
@@ -84,7 +84,7 @@ fn an_emptied_founder_on_the_new_release_keeps_no_old_member_from_starting() {
     cluster.until(secs(20), |_| mistaken.halt_reason().as_deref() == Some(ABANDONED));
     cluster.start(0);
     cluster.settle(secs(20));
-    assert_eq!((cluster.view(0).format, cluster.view(0).members.len()), (10, 5));
+    assert_eq!((cluster.view(0).format, cluster.view(0).members.len()), (11, 5));
 }
 
 #[test]
@@ -93,7 +93,7 @@ fn a_new_cluster_tells_a_newcomer_that_is_too_old_so() {
     install(&mut cluster, 0, NEW);
     cluster.run_for(secs(5));
     let said = refused_start(&mut cluster, 1, OLD).to_string();
-    assert!(said.contains("n1 runs kelpie 0.10.0, which is too old"), "{said}");
+    assert!(said.contains("n1 runs kelpie 0.11.0, which is too old"), "{said}");
     assert_eq!(cluster.view(0).members.len(), 1);
 }
 
@@ -103,7 +103,7 @@ fn a_newcomer_that_is_too_new_or_too_old_is_told_so_and_founds_nothing() {
     let newcomer = cluster.add();
     cluster.hosts[newcomer].config.bootstrap = true;
     let said = refused_start(&mut cluster, newcomer, NEWER).to_string();
-    assert!(said.contains("n5 runs kelpie 0.12.0, which is too new"), "{said}");
+    assert!(said.contains("n5 runs kelpie 0.13.0, which is too new"), "{said}");
     assert!(
         (0..3)
             .any(|index| cluster.membership(index).recent_refusal().is_some_and(|it| it.to_string() == said))
@@ -113,7 +113,7 @@ fn a_newcomer_that_is_too_new_or_too_old_is_told_so_and_founds_nothing() {
     cluster.settle(secs(10));
     let newcomer = cluster.add();
     let said = refused_start(&mut cluster, newcomer, OLD).to_string();
-    assert!(said.contains("n6 runs kelpie 0.10.0, which is too old"), "{said}");
+    assert!(said.contains("n6 runs kelpie 0.11.0, which is too old"), "{said}");
     cluster.settle(secs(10));
     assert_eq!((cluster.running().len(), cluster.history.borrow().foundings), (5, 1));
 }
@@ -134,7 +134,7 @@ fn a_member_that_was_out_for_the_upgrade_returns_only_on_the_new_release() {
     assert!(matches!(refused_start(&mut cluster, 6, OLD), StartError::WrongRelease(_)));
     install(&mut cluster, 6, NEW);
     cluster.settle(secs(20));
-    assert_eq!((cluster.running().len(), cluster.view(6).format), (7, 11));
+    assert_eq!((cluster.running().len(), cluster.view(6).format), (7, 12));
 }
 
 #[test]
@@ -148,38 +148,15 @@ fn a_voter_that_is_taken_back_during_the_upgrade_never_sees_the_new_format() {
         cluster.run_for(Duration::from_micros(step * step * 20));
         install(&mut cluster, voter, OLD);
         cluster.run_for(secs(30));
-        let is_upgraded = cluster.newest().format == 11;
+        let is_upgraded = cluster.newest().format == 12;
         let expected = (0..6).filter(|&index| index != voter || !is_upgraded);
         assert_eq!(cluster.running(), Vec::from_iter(expected), "step {step}");
         if cluster.outcome(voter) == Some(Ok(())) {
-            assert_eq!(cluster.view(voter).format, 10, "step {step}");
+            assert_eq!(cluster.view(voter).format, 11, "step {step}");
         }
         install(&mut cluster, voter, NEW);
         cluster.settle(secs(30));
         is_upgraded
     });
     assert!((1..80).contains(&upgrades.count()), "the race always ended alike");
-}
-
-/// Bug 2235. The old release would take three attested answers for a quorum.
-#[test]
-fn no_word_counts_unwaived_beside_a_release_that_keeps_no_margin() {
-    let mut cluster = all_on_new_release(1, 5);
-    let epoch = cluster.newest().number;
-    for index in 0..5 {
-        cluster.machine(index).power_cut();
-        cluster.hosts[index].config.trust_drives = true;
-    }
-    install(&mut cluster, 2, OLD);
-    (0..2).for_each(|index| cluster.start(index));
-    cluster.run_for(secs(10));
-    let resume = |margin| {
-        let (membership, process) = (cluster.membership(0), cluster.machine(0).process().unwrap());
-        cluster.world.run(process.spawn(async move { membership.resume(margin).await })).unwrap()
-    };
-    let outcome = resume(Margin::Kept);
-    assert!(matches!(&outcome, Err(RequestError::Refused(why)) if why.contains("on n2 keeps no margin")));
-    assert!((0..2).all(|index| !cluster.membership(index).is_attested()) && cluster.newest().number == epoch);
-    assert_eq!(resume(Margin::Waived), Ok(()));
-    assert!((0..2).all(|index| cluster.membership(index).is_attested()));
 }

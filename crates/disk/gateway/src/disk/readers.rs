@@ -21,8 +21,6 @@ use tokio::sync::oneshot;
 use super::session::Session;
 use crate::Gateway;
 
-/// The first format in which readers tell of themselves.
-const READERS_FORMAT: u32 = 11;
 const RENEWAL_INTERVAL: Duration = Duration::from_millis(500);
 /// A new writer has heard from every reader by then.
 const DISCOVERY_TIME: Duration = RENEWAL_INTERVAL.saturating_mul(3);
@@ -61,10 +59,7 @@ struct Reader {
 
 impl Gateway {
     /// For a snapshot of a mirror. It returns once the writer has heard, or can't be reached.
-    pub(crate) async fn lease(&self, disk: DiskId, snapshot: Position, deadline: Instant) -> Option<Lease> {
-        if self.peers.view().format < READERS_FORMAT {
-            return None;
-        }
+    pub(crate) async fn lease(&self, disk: DiskId, snapshot: Position, deadline: Instant) -> Lease {
         let (rt, logs, (held, mut dropped)) = (self.rt().clone(), self.logs.clone(), oneshot::channel());
         let mut note = NoteReader { disk, snapshot, reader: rt.random(), is_open: true };
         let _ = logs.call_owner(disk.into(), &note, deadline).await;
@@ -74,7 +69,7 @@ impl Gateway {
                 let _ = logs.call_owner(disk.into(), &note, rt.now() + DISCOVERY_TIME).await;
             }
         });
-        Some(Lease { _held: held })
+        Lease { _held: held }
     }
 
     pub(crate) async fn note_reader(self: Rc<Self>, node: NodeId, note: NoteReader) -> Option<()> {
@@ -95,9 +90,7 @@ impl Session {
     /// Refuses to delete a mirror's snapshot that somebody has open.
     pub async fn object_for_readers(&self, gateway: &Gateway, action: &Action) -> Option<Refusal> {
         let Action::DeleteSnapshot { name } = action else { return None };
-        if self.head.borrow().mirror.is_none() || gateway.peers.view().format < READERS_FORMAT {
-            return None;
-        }
+        self.head.borrow().mirror.as_ref()?;
         self.rt.sleep(DISCOVERY_TIME.saturating_sub(self.rt.now() - self.began)).await;
         let (snapshot, readers) = (self.head.borrow().snapshot(name)?.position, self.readers.0.borrow());
         let reader = readers.values().find(|it| it.snapshot == snapshot && self.rt.now() < it.expires)?;

@@ -15,8 +15,6 @@ use crate::Gateway;
 use crate::messages::{Command, Reply, Request};
 
 const ANSWER_TIMEOUT: Duration = Duration::from_secs(2);
-/// The first format that has [`FindLastRollback`].
-const OWN_KIND_FORMAT: u32 = 11;
 
 /// [`Command::FindLastRollback`] as a kind of its own, so that slow commands on other disks can't keep it out.
 #[derive(Clone, Serialize, Deserialize)]
@@ -54,13 +52,8 @@ impl Disk {
                 Ok(_) | Err(TakeoverError::Stopped) => {
                     gateway.clone().answer(gateway.peers.me(), request).await
                 }
-                Err(TakeoverError::HasWriter { node, .. })
-                    if gateway.peers.view().format >= OWN_KIND_FORMAT =>
-                {
-                    gateway.peers.call(node, FindLastRollback(self.id)).await.ok().flatten()
-                }
                 Err(TakeoverError::HasWriter { node, .. }) => {
-                    gateway.peers.call(node, request.with(UnlessDead(ANSWER_TIMEOUT))).await.ok().flatten()
+                    gateway.peers.call(node, FindLastRollback(self.id)).await.ok().flatten()
                 }
                 Err(TakeoverError::Unavailable | TakeoverError::NoRoom) => {
                     let is_deleted =

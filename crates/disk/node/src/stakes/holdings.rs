@@ -26,7 +26,6 @@ const BETWEEN_LOOKS: Duration = Duration::from_millis(500);
 const HOLDINGS_TIMEOUT: Duration = Duration::from_secs(10);
 /// The most disks take about 25 MB. It is prime, so that no pattern in their ids makes one part large.
 const PARTS: u64 = 13;
-const FORMAT_WITH_PARTS: u32 = 11;
 
 #[derive(Clone, Serialize, Deserialize)]
 pub(super) struct ListHoldings;
@@ -50,7 +49,7 @@ impl Call for ListHoldingsPart {
 policy!(ListHoldingsPart => WhileAlive { timeout: HOLDINGS_TIMEOUT, silence: SILENCE });
 
 #[derive(Serialize, Deserialize)]
-pub(super) struct Holdings {
+pub(crate) struct Holdings {
     /// It is sure of that, which takes all its drives.
     has_no_copies: bool,
     pub logs: Vec<KeptLog>,
@@ -158,14 +157,13 @@ fn staged_in_log(keeper: &Keeper, disk: DiskId) -> impl Iterator<Item = StagedWr
 
 impl Node {
     /// `None` if the node doesn't answer.
-    pub(super) async fn ask_for_holdings(&self, node: NodeId) -> Option<Holdings> {
+    pub(crate) async fn ask_for_holdings(&self, node: NodeId) -> Option<Holdings> {
         let peers = &self.peers;
         let ask = |part| peers.call(node, ListHoldingsPart(part));
         // One call does for all but the largest, and each further one is a chance of taking the node for silent.
         match peers.call(node, ListHoldings).await {
             Ok(holdings) => return Some(holdings),
             Err(CallError::TimedOut) => return None,
-            Err(_) if peers.view().format < FORMAT_WITH_PARTS => return None,
             Err(_) => {}
         }
         let mut holdings = ask(0).await.ok()?;

@@ -16,7 +16,6 @@ use serde::{Deserialize, Serialize};
 
 use crate::Node;
 
-const FORMAT_WITH_CALLS: u32 = 11;
 /// With more stranded disks than this, some are surely real.
 const DISKS_MAX: usize = 4096;
 
@@ -56,10 +55,7 @@ impl Node {
         let disks = BTreeSet::from_iter(suspects.filter_map(|log| log.disk()));
         // One of two histories may have deleted a disk that the other has.
         let is_forked = reports().any(|it| !it.forks.is_empty());
-        if !(1..=DISKS_MAX).contains(&disks.len())
-            || is_forked
-            || self.peers.view().format < FORMAT_WITH_CALLS
-        {
+        if !(1..=DISKS_MAX).contains(&disks.len()) || is_forked {
             return;
         }
         let limit = (deadline.max(self.rt().now()) - self.rt().now()) / 2;

@@ -124,6 +124,8 @@ impl Launch {
         let log = File::options().create(true).append(true).open(&node.log).on("write", &node.log)?;
         let mut command = Command::new(&node.argv[0]);
         command.args(&node.argv[1..]).args((self.manifest.founding && index == 0).then_some("--bootstrap"));
+        // All the cluster's nodes are here, so none that still runs on an old format can be out of reach.
+        command.arg("--convert");
         // Its own process group keeps Ctrl-C from it, so that the nodes can be stopped in order.
         command.stdin(Stdio::null()).stdout(Stdio::null()).stderr(log).process_group(0);
         if !self.detach {

@@ -9,6 +9,7 @@ use std::process::Stdio;
 
 use futures::future::join_all;
 use kelpie_http_api::{Client, ClientError, Fault};
+use kelpie_membership::Release;
 use kelpie_node_api::{ClusterCommand, Health, NodeState, NodeStatus, Refusal, Status};
 use serde_json::json;
 use tokio::time::{sleep, timeout};
@@ -57,7 +58,15 @@ impl Restart {
         if !self.command.iter().any(|word| PLACEHOLDERS.iter().any(|it| word.contains(it))) {
             return Err(Error::Usage("the command must have {host}, {node} or {address} in it".into()));
         }
-        let mut nodes = client.status_if_joined().await?.nodes;
+        let Status { mut nodes, format, .. } = client.status_if_joined().await?;
+        let this = Release::this();
+        if format < this.oldest_format && self.to.as_ref().is_none_or(|to| *to == this.version) {
+            return Err(Error::failed(format!(
+                "the cluster uses format {format}, on which kelpie {} doesn't start, so nothing was restarted. Run \
+                 `kelpie cluster upgrade` once every host runs 0.3.0. To restart into that, give --to 0.3.0",
+                this.version
+            )));
+        }
         if let Some(rack) = self.racks.iter().find(|&rack| nodes.iter().all(|node| node.rack != *rack)) {
             return Err(Error::failed(format!("no node is in rack {rack}; see `kelpie member list`")));
         }

@@ -232,6 +232,7 @@ fn config(settings: &Settings, front_ends: &FrontEnds) -> Config {
         weight: settings.weight,
         join: settings.join.iter().map(|address| address.as_str().into()).collect(),
         bootstrap: settings.bootstrap,
+        convert: settings.convert,
         trust_drives: settings.trust_drives,
         release: kelpie_membership::Release::this(),
         repair_after: settings.repair_after,

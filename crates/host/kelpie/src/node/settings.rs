@@ -101,6 +101,12 @@ pub struct Flags {
     /// If this node was removed or replaced, join again as a new one: its objects and logs come back
     #[arg(long)]
     rejoin: bool,
+    // Opens an old cluster without going through 0.3.0; there is no gain to measure. Off because a host that hears
+    // nobody can't tell that the rest still run on the old format. Turn it on for one start, after stopping every host.
+    // See `journal/no-format-10.md`.
+    /// Convert a folder of format 9 or 10 although no other host has been: say that every host has stopped
+    #[arg(long)]
+    convert: bool,
     // Gains a recovery with no operator: after a power cut that 2% of hosts don't return from, a fifth of all disks
     // otherwise wait for `cluster resume`. Off because two hosts that are rolled back unseen can then lose saved writes.
     // Turn it on where no drive is ever restored, snapshotted or virtual. See `journal/resuming.md`.
@@ -171,6 +177,7 @@ pub struct Settings {
     pub join: Vec<String>,
     pub bootstrap: bool,
     pub rejoin: bool,
+    pub convert: bool,
     pub trust_drives: bool,
     pub host: String,
     pub host_is_default: bool,
@@ -235,6 +242,7 @@ impl Flags {
             // Old objects in a new cluster would pass for those of its disks.
             bootstrap: (self.bootstrap || file.bootstrap) && !rejoin,
             rejoin,
+            convert: self.convert || file.convert,
             trust_drives: self.trust_drives || file.trust_drives,
             host_is_default: self.host.is_none() && file.host.is_none(),
             host: self.host.or(file.host).unwrap_or_else(hostname),

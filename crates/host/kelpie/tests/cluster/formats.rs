@@ -69,20 +69,21 @@ impl Upgraded {
         Self { cluster, contents, volumes }
     }
 
-    fn start(&mut self, start: Start) {
+    /// Those that are absent get no flags, and so must be converted on their peers' word.
+    fn start(&mut self, start: Start, flags: &[&str]) {
         let absent = [nodes(&self.contents["away"]), nodes(&self.contents["given_up"])].concat();
         let present: Vec<_> = self.cluster.all().into_iter().filter(|node| !absent.contains(node)).collect();
         if start == Start::Interrupted {
             for millis in [5, 10, 20, 40, 80, 160, 320, 640, 1280] {
                 for &node in &present {
                     fs::create_dir_all(self.cluster.flag(node, "run-dir")).unwrap();
-                    self.cluster.spawn(node);
+                    self.cluster.spawn_with(node, flags);
                 }
                 std::thread::sleep(Duration::from_millis(millis));
                 self.cluster.cut_power(&present);
             }
         }
-        present.iter().for_each(|&node| self.cluster.spawn(node));
+        present.iter().for_each(|&node| self.cluster.spawn_with(node, flags));
         if start == Start::FromBackup {
             self.cluster.confirm_voters();
         }
@@ -170,7 +171,7 @@ impl Upgraded {
     }
 
     fn raise_the_format_and_cut_the_power(&mut self) {
-        let (cluster, before) = (&mut self.cluster, 10);
+        let (cluster, before) = (&mut self.cluster, 11);
         assert_eq!(number(&cluster.await_ok()["format"]), before);
         cluster.run("cluster upgrade");
         cluster.cut_power(&cluster.all());
@@ -188,7 +189,7 @@ impl Upgraded {
 fn opens_whole(archive: &str, start: Start) {
     in_namespaces(|| {
         let mut upgraded = Upgraded::unpack(archive, start);
-        upgraded.start(start);
+        upgraded.start(start, if archive.starts_with("11/") { &[] } else { &["--convert"] });
         upgraded.check_and_end_reservations();
         upgraded.check_every_byte();
         upgraded.check_labels_and_tokens();
@@ -196,7 +197,7 @@ fn opens_whole(archive: &str, start: Start) {
         upgraded.bring_back_the_absent();
         upgraded.cluster.await_checkpoints();
         upgraded.check_every_byte();
-        if archive.starts_with("10/") {
+        if !archive.starts_with("9/") {
             upgraded.raise_the_format_and_cut_the_power();
             upgraded.check_every_byte();
             upgraded.check_labels_and_tokens();
@@ -262,4 +263,46 @@ fn format_10_opens_after_a_resume_and_the_hosts_that_missed_it_follow() {
 #[test]
 fn format_10_opens_after_a_salvage_and_the_hosts_that_were_given_up_rejoin() {
     opens_whole("10/salvaged", Start::InPlace);
+}
+
+#[test]
+fn format_11_opens_after_a_clean_stop_and_a_node_that_was_away_follows() {
+    opens_whole("11/stopped", Start::InPlace);
+}
+
+#[test]
+fn format_11_opens_although_the_power_fails_again_and_again() {
+    opens_whole("11/power-cut", Start::Interrupted);
+}
+
+#[test]
+fn format_11_opens_from_a_backup() {
+    opens_whole("11/power-cut", Start::FromBackup);
+}
+
+#[test]
+fn format_11_opens_after_a_resume_and_the_hosts_that_missed_it_follow() {
+    opens_whole("11/resumed", Start::InPlace);
+}
+
+#[test]
+fn format_11_opens_after_a_salvage_and_the_hosts_that_were_given_up_rejoin() {
+    opens_whole("11/salvaged", Start::InPlace);
+}
+
+#[test]
+fn an_old_folder_is_left_alone_until_an_operator_or_a_converted_peer_speaks_for_it() {
+    in_namespaces(|| {
+        for archive in ["9/stopped", "10/stopped"] {
+            let cluster = &mut Upgraded::unpack(archive, Start::InPlace).cluster;
+            let list = "find n1 n1-? -type f ! -empty -exec sha256sum {} + | sort";
+            cluster.shell(&format!("{list} > before"));
+            let said = cluster.refused_start(1);
+            assert!(said.contains("`kelpie cluster upgrade`") && said.contains("--convert"), "{said}");
+            cluster.shell(&format!("{list} | diff before -"));
+            cluster.revive_with(0, "--convert");
+            cluster.revive(&cluster.all()[1..]);
+            assert_eq!(cluster.await_ok()["format"], 11);
+        }
+    });
 }

@@ -106,8 +106,8 @@ fn a_long_last_frame_may_be_all_on_bad_sectors_but_a_sealed_one_may_not() {
         pages.iter().for_each(|&page| rig.drive.break_sector(&name, page));
         let env = rig.machine.boot().env();
         let opened = rig.world.run(Wal::open(env.rt, env.folder, env.run_dir.marker("wal")));
-        let found = opened.ok().map(|(_, it)| (it.is_damaged(), it.is_end_unreadable, it.dropped));
-        assert_eq!(found, (!is_sealed).then_some((false, true, Dropped::OfAnyLog)));
+        let found = opened.ok().map(|(_, it)| (it.is_damaged(), it.dropped));
+        assert_eq!(found, (!is_sealed).then_some((false, Dropped::OfAnyLog)));
     }
 }
 

@@ -109,10 +109,9 @@ fn a_disk_bears_one_loss_after_a_resume_that_was_cut_short_twice() {
     });
 }
 
-fn roll_one_back(newest_format: u32) -> bool {
-    Cluster::simulate(0, Layout { newest_format, ..Layout::of(5) }, async |cluster| {
+fn roll_one_back() -> bool {
+    Cluster::simulate(0, Layout::of(5), async |cluster| {
         let before = write_tail(&cluster).await;
-        cluster.newest_format.set(Layout::of(5).newest_format);
         resume_in_part(&cluster, &[], None).await;
         cluster.machine(0).drive().restore(&before);
         recover(&cluster, &[3, 4]).await
@@ -122,21 +121,14 @@ fn roll_one_back(newest_format: u32) -> bool {
 /// Bug 2401.
 #[test]
 fn keeping_a_branch_that_served_nothing_keeps_the_writes_of_its_parent() {
-    roll_one_back(Layout::of(5).newest_format);
-}
-
-// Known issue: bug 2401.
-#[test]
-#[should_panic(expected = "one loss has cost a saved write")]
-fn so_it_does_before_the_cluster_is_upgraded() {
-    roll_one_back(10);
+    roll_one_back();
 }
 
 // Known issue: bug 1600.
 #[test]
 #[should_panic(expected = "one rollback takes `accept-loss`")]
 fn a_rollback_after_a_resume_that_was_cut_short_needs_no_choice() {
-    assert!(!roll_one_back(Layout::of(5).newest_format), "one rollback takes `accept-loss`");
+    assert!(!roll_one_back(), "one rollback takes `accept-loss`");
 }
 
 /// Bug 2402.

@@ -143,9 +143,8 @@ fn an_idle_disk_returns_after_such_a_cut_although_a_host_is_emptied_too() {
 #[test]
 fn last_frames_that_cannot_be_read_count_as_lost_beside_an_emptied_keeper() {
     let erase: fn(&Cluster, usize, &[Page]) = erase;
-    for (harm, harmed, newest_format) in [(erase, 1, 11), (make_unreadable, 2, 11), (make_unreadable, 1, 10)]
-    {
-        Cluster::simulate(0, Layout { newest_format, ..Layout::of(5) }, async |cluster| {
+    for (harm, harmed) in [(erase, 1), (make_unreadable, 2), (make_unreadable, 1)] {
+        Cluster::simulate(0, Layout::of(5), async |cluster| {
             let frames = write_a_last_frame(&cluster).await;
             (0..harmed).for_each(|node| harm(&cluster, node, &frames[node]));
             (harmed..3).for_each(|node| cluster.destroy(node));

@@ -7,6 +7,7 @@ mod branches;
 mod checking;
 mod clocks;
 mod confirming;
+mod conversions;
 mod copies;
 mod costs;
 mod dead_writers;

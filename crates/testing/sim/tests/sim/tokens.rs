@@ -98,8 +98,8 @@ fn a_prefix_gets_only_a_share_of_the_catalog() {
 }
 
 #[test]
-fn in_format_10_a_url_from_another_node_ends_with_its_token_too() {
-    Cluster::simulate(1, Layout { newest_format: 10, ..Layout::of(5) }, async |cluster| {
+fn a_url_from_another_node_ends_with_its_token_too() {
+    Cluster::simulate(1, Layout::of(5), async |cluster| {
         execute(&cluster, "a", DiskCommand::Create { size: SIZE }).await;
         let [asked, serving] = [0, 1].map(|node| cluster.server(node));
         let KnownToken { digest, info } = token(0);

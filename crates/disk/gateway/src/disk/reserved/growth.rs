@@ -16,8 +16,6 @@ use crate::Gateway;
 use crate::disk::Disk;
 use crate::disk::session::Session;
 
-/// A release that has this format answers [`HasGrown`].
-const FORMAT_MIN: u32 = 11;
 const ANSWER_TIMEOUT: Duration = Duration::from_secs(2);
 const SILENCE: Duration = Duration::from_secs(1);
 
@@ -59,7 +57,7 @@ impl Disk {
         let held = session.head.borrow().reservation.clone()?;
         let attached = session.head.borrow().attached.and_then(|it| it.part).filter(|_| self.has_client());
         let tell = async |part: &Part| {
-            let node = view.named(&part.node).filter(|it| view.has_release_with(it.id, FORMAT_MIN))?.id;
+            let node = view.named(&part.node)?.id;
             let news = HasGrown { disk: self.id, part: part.id, size, asks_to_reconnect };
             peers.call(node, news).await.err().map(|_| part.node.clone())
         };

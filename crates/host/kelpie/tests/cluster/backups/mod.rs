@@ -78,7 +78,7 @@ fn a_backup_restore_or_mirror_that_the_token_may_not_make_exits_1() {
 /// Never change these files: `tests/backups/README.md` says how they were made.
 #[test]
 fn backups_of_format_1_restore_for_ever() {
-    for folder in ["format-1", "0.2.0"] {
+    for folder in ["format-1", "0.2.0", "0.3.0"] {
         assert_kept_backups_restore(&format!("file://{}/tests/backups/{folder}", env!("CARGO_MANIFEST_DIR")));
     }
 }

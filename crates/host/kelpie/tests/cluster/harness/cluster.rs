@@ -207,7 +207,7 @@ impl Cluster {
         self.spawn_with(node, &[]);
     }
 
-    fn spawn_with(&mut self, node: usize, extra: &[&str]) {
+    pub fn spawn_with(&mut self, node: usize, extra: &[&str]) {
         assert!(self.nodes[node].process.is_none(), "n{node} is already running");
         let mut flags = self.nodes[node].flags.clone();
         let everyone: Vec<_> = self.all().into_iter().map(|node| self.flag(node, "listen")).collect();
@@ -244,7 +244,12 @@ impl Cluster {
     /// Starts a node that was removed, as a new member with its old objects.
     #[track_caller]
     pub fn rejoin(&mut self, node: usize) {
-        self.spawn_with(node, &["--rejoin"]);
+        self.revive_with(node, "--rejoin");
+    }
+
+    #[track_caller]
+    pub fn revive_with(&mut self, node: usize, flag: &str) {
+        self.spawn_with(node, &[flag]);
         until("a node to join", || self.try_metric(node, "joined"), |joined| *joined == Some(1));
     }
 
