@@ -580,7 +580,7 @@ Each bug that isn't fixed is among the [known issues](../../README.md#known-issu
 | [2115](2115-rolled-back-voter-declines-in-silence.md) | a rolled-back voter declines the newest epoch, and status gives no way out | fixed |
 | [2116](2116-busy-gateway-delays-a-refusal.md) | a gateway with no room for a call leaves a second attach unanswered | fixed |
 | [2117](2117-a-copy-lags-while-health-is-ok.md) | a home's copies are behind just after health was ok | fixed |
-| [2200](2200-damage-brings-an-undone-checkpoint-back.md) | damage to a keeper's files brings back a checkpoint of an undone history | **partly fixed** |
+| [2200](2200-damage-brings-an-undone-checkpoint-back.md) | damage to a keeper's files brings back a checkpoint of an undone history | fixed |
 | [2201](2201-evacuation-by-an-outdated-taker.md) | a power cut just after an evacuation leaves a disk stopped | fixed |
 | [2202](2202-appends-wait-behind-blanking.md) | a disk that saturates its keepers' drives delays its neighbours more than in 0.2.0 | **open** |
 | [2203](2203-removal-ignores-doubts.md) | `member remove` gives up the only readable copy of a write without `--yes` | fixed |
@@ -623,7 +623,7 @@ Each bug that isn't fixed is among the [known issues](../../README.md#known-issu
 | [2370](2370-promotion-escapes-the-reading.md) | damage in a staged write escapes the reading of its store | fixed |
 | [2371](2371-advice-keeps-the-ghosts-side.md) | `status` advises a choice of history that undoes saved writes | fixed |
 | [2400](2400-ghosts-checkpoint-frees-real-blocks.md) | a checkpoint of ghosts frees the real cluster's blocks | fixed |
-| [2401](2401-keeping-an-unfinished-branch.md) | keeping the branch of an interrupted resume gives up saved writes | **partly fixed** |
+| [2401](2401-keeping-an-unfinished-branch.md) | keeping the branch of an interrupted resume gives up saved writes | fixed |
 | [2402](2402-late-host-is-erased-too-soon.md) | a host that boots during a resume is erased before its writes are copied | fixed |
 | [2403](2403-ghosts-erase-before-they-learn.md) | ghosts erase the real cluster's data before they get its epoch | fixed |
 | [2404](2404-newcomers-wait-for-each-other.md) | three emptied hosts don't join after `accept-loss` | fixed |

@@ -14,7 +14,6 @@ use std::rc::Rc;
 use futures::future::join_all;
 use futures::{StreamExt, stream};
 use kelpie_epoch::{State, View};
-use kelpie_peers::Call;
 use kelpie_store::Evidence;
 use kelpie_types::{COPIES, Coverage, DiskId, Map, NodeId, ObjectId, Position};
 
