@@ -18,6 +18,9 @@ It must outlast a restart, work in format 11, and survive a host's going back to
 | **A hidden link beside the socket** | The hook can write it and the relay can read it, whatever the node's release. 0.3.0 ignores it. It names its export by a digest, so it never passes to a later reservation. |
 
 The costs: `disk show` doesn't have it, `disk migrate` must ask the source's node or be given it, and it goes if the socket's folder does. To lose it only keeps a guest from being saved.
+Two mixtures still leave a guest undeclared until its next boot: a node of 0.3.0 that starts the new relay for a VM with no hook, and a hook of 0.3.0 that boots a VM at a new node with no relay service. Calling those `other` would let a PC be saved with no stamp page.
+
+A suspended PC was saved and restored between each pair of four hosts, in format 11: all 0.3.0, all new, and each node with the other's relay. In all 32 trials it was served exactly if its disk hadn't been written. A declaration also outlasted its node's going back and forward.
 
 ## Keeping QEMU from saving
 

@@ -20,3 +20,4 @@ A relay of 0.3.0 still guesses, until its VM stops or moves.
 ## Tests
 
 `only_a_declared_pc_is_given_a_stamp_page_whatever_its_memory_looks_like`, and `a_declaration_lasts_as_long_as_its_part_and_follows_a_migration` with a real QEMU.
+The script that showed it declares nothing, so all its saves are now refused, its controls' too. A copy with `--machine pc` has the renamed QEMU's guest refused, and an unwritten one served. The node in a container [starts no relay](2063-private-dimm-saves-zeros.md).

@@ -16,4 +16,4 @@ A relay that couldn't see QEMU's mappings took the lowest memory for shared, on 
 
 ## Tests
 
-`a_qemu_whose_mappings_cannot_be_seen_is_refused_at_its_start`.
+`a_qemu_whose_mappings_cannot_be_seen_is_refused_at_its_start`. The script that showed it now stops at its control, whose QEMU is refused too.

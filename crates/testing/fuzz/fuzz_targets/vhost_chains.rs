@@ -17,6 +17,8 @@ use vm_memory::{GuestAddress, GuestMemoryBackend, GuestMemoryMmap};
 enum Fault {
     #[error("{0}")]
     Protocol(&'static str),
+    #[error("not shared")]
+    NotShared,
     #[error(transparent)]
     Unmappable(vm_memory::mmap::MmapRegionError),
     #[error(transparent)]
