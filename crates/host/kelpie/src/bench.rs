@@ -40,6 +40,9 @@ pub struct Bench {
     /// the disks again
     #[arg(long, value_name = "SIZE", requires = "prefill")]
     misalign: Option<Size>,
+    /// Use only this many blocks, two in each 4M, all over the disks. With --rate, the busier disks have more of them
+    #[arg(long, value_name = "BLOCKS")]
+    scatter: Option<u64>,
     /// Make only this many requests of each disk, with no warm-up, and report how long that took
     #[arg(long, conflicts_with_all = ["rate", "warm_up", "duration"])]
     requests: Option<u64>,
@@ -141,6 +144,9 @@ struct Host {
     /// Multiplies the rate, by playing the recordings faster or slower
     #[arg(long, default_value_t = 1.0)]
     speed: f64,
+    /// Put every guest off the 4K grid, and have three write this much a second, for 1 to 2 s in each 30
+    #[arg(long, value_name = "SIZE", conflicts_with = "describe")]
+    storms: Option<Size>,
     /// Decides where each guest is in its recording, and the order of the snapshots
     #[arg(long, default_value_t = 1)]
     seed: u64,
@@ -239,6 +245,8 @@ impl Bench {
                 request_size: self.request_size.map(|size| size.0),
                 no_flushes: self.no_flushes,
                 misalignment: self.misalign.map(|size| size.0),
+                scattered_blocks: self.scatter,
+                storm_rate: None,
             },
             pace,
             depth: self.depth.unwrap_or(depth),
@@ -272,6 +280,7 @@ impl Host {
         };
         let mut plan = Plan {
             pace: Pace::Host { speed: self.speed },
+            overrides: Overrides { storm_rate: self.storms.map(|rate| rate.0), ..Overrides::default() },
             contents: if self.null_server { Contents::Discarded } else { Contents::Sparse },
             // So that making or checking one disk's surge never delays another's requests.
             threads: host::disks().len(),

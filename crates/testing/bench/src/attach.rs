@@ -9,15 +9,18 @@ use crate::disk::{Demand, Disk};
 use crate::ledger::Ledger;
 use crate::link::Link;
 use crate::mix::{REQUEST_BLOCKS_MAX, Requests};
+use crate::scatter::Scatter;
 use crate::tally::{Tally, Window};
 use crate::worker::{Schedule, Worker};
-use crate::{Error, Fault, Mix, Plan};
+use crate::{Error, Fault, Mix, Overrides, Plan};
 
 /// Enough for all of a host's VMs to start together.
 const ATTACHES_AT_ONCE: usize = 128;
 /// For each thread.
 const FILLS_AT_ONCE: usize = 4;
 const FILL_DEPTH: usize = 4;
+/// Its writes are of one block.
+const SCATTERED_FILL_DEPTH: usize = 32;
 
 pub struct Attached {
     pub index: usize,
@@ -77,28 +80,36 @@ pub fn fill(
     run: u64,
     number_of: impl Fn(usize) -> u32 + Sync,
 ) -> Result<(), Error> {
-    let in_order = |blocks: u64| {
-        Demand::Count(Requests::new(Mix::SeqWrite, blocks, 0.0, 0), blocks.div_ceil(REQUEST_BLOCKS_MAX))
+    let one_block = Overrides { request_size: Some(BLOCK_SIZE as u64), ..Overrides::default() };
+    let in_order = |disk: &Attached| match (Scatter::planned(plan, disk.index, disk.blocks()), disk.blocks())
+    {
+        (Some(scatter), _) => {
+            Demand::Count(Requests::scattered(Mix::SeqWrite, scatter, 0.0, 0).with(one_block), scatter.blocks)
+        }
+        (None, blocks) => {
+            Demand::Count(Requests::new(Mix::SeqWrite, blocks, 0.0, 0), blocks.div_ceil(REQUEST_BLOCKS_MAX))
+        }
     };
     write(plan, shares, run, number_of, in_order)
 }
 
-/// Like [`fill`], with the writes that `demand_of` gives for a disk of so many blocks.
+/// Like [`fill`], with the writes that `demand_of` gives for each disk.
 pub fn write(
     plan: &Plan,
     shares: &mut [Vec<Attached>],
     run: u64,
     number_of: impl Fn(usize) -> u32 + Sync,
-    demand_of: impl Fn(u64) -> Demand + Sync,
+    demand_of: impl Fn(&Attached) -> Demand + Sync,
 ) -> Result<(), Error> {
     let failed = AtomicBool::new(false);
+    let depth = if plan.overrides.scattered_blocks.is_some() { SCATTERED_FILL_DEPTH } else { FILL_DEPTH };
     let fill_batch = |batch: &mut [Attached]| {
         let now = Instant::now();
         let mut unreported = Tally::new(Window { start: now, mark: None, end: now, interval: plan.interval });
         let disks = batch.iter_mut().map(|disk| {
-            let demand = demand_of(disk.blocks());
+            let demand = demand_of(disk);
             let ledger = Ledger::new(run, number_of(disk.index), None);
-            Disk::new(disk.index, &mut disk.link, ledger, demand, FILL_DEPTH)
+            Disk::new(disk.index, &mut disk.link, ledger, demand, depth)
         });
         Worker::new(plan, disks.collect(), Schedule::None, &mut unreported)?.run(&failed)
     };

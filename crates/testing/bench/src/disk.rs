@@ -44,7 +44,7 @@ enum SavedBy {
 }
 
 enum Flight {
-    Read { blocks: Range<u64>, next_block: u64, allowed: Allowed },
+    Read { blocks: Range<u64>, next_block: u64, allowed: Allowed, measure: Measure },
     Write { blocks: Range<u64>, write: u32, saved_by: SavedBy, measure: Measure },
     Trim { blocks: Range<u64>, trim: u32 },
     Flush { covered: Vec<Written> },
@@ -172,16 +172,32 @@ impl<'a> Disk<'a> {
 
     fn read(&mut self, due: Instant, blocks: Range<u64>) {
         let (next_block, allowed) = (blocks.start, self.ledger.begin_read(blocks.clone()));
-        self.send(due, Command::Read(blocks.clone()), Flight::Read { blocks, next_block, allowed });
+        let bytes = self.bytes_in(&blocks);
+        let measure = match self.demand {
+            Demand::Replay(_) | Demand::Backlog(..) => self.surge.classify_read(due, bytes),
+            Demand::Until(..) | Demand::Count(..) => Measure::Read(bytes),
+        };
+        self.send(due, Command::Read(blocks.clone()), Flight::Read { blocks, next_block, allowed, measure });
     }
 
     fn write(&mut self, due: Instant, blocks: Range<u64>, saved_by: SavedBy) {
         let stamp = self.ledger.begin_write(blocks.clone());
         let command = Command::Write { blocks: blocks.clone(), stamp, fua: matches!(saved_by, SavedBy::Fua) };
-        let bytes = (blocks.end - blocks.start) * self.link.block_size as u64;
-        let is_recorded = matches!(self.demand, Demand::Replay(_));
-        let measure = if is_recorded { self.surge.classify(due, bytes) } else { Measure::DurableWrite };
+        let bytes = self.bytes_in(&blocks);
+        let measure = match self.demand {
+            Demand::Replay(_) => self.surge.classify(due, bytes),
+            // A mix's sizes are part of what it measures, so its large writes aren't counted apart.
+            Demand::Backlog(..) => match self.surge.classify(due, bytes) {
+                Measure::LargeDurableWrite => Measure::DurableWrite,
+                measure => measure,
+            },
+            Demand::Until(..) | Demand::Count(..) => Measure::DurableWrite,
+        };
         self.send(due, command, Flight::Write { blocks, write: stamp.write, saved_by, measure });
+    }
+
+    fn bytes_in(&self, blocks: &Range<u64>) -> u64 {
+        (blocks.end - blocks.start) * self.link.block_size as u64
     }
 
     fn flush_unflushed(&mut self, now: Instant) {
@@ -238,12 +254,10 @@ impl<'a> Disk<'a> {
     fn finish(&mut self, cookie: usize, now: Instant, tally: &mut Tally) {
         let (due, flight) = self.flights.remove(cookie);
         let wait = now - due;
-        let block_size = self.link.block_size as u64;
-        let bytes = |blocks: &Range<u64>| (blocks.end - blocks.start) * block_size;
         match flight {
-            Flight::Read { blocks, .. } => tally.count(self.index, Measure::Read(bytes(&blocks)), wait, now),
+            Flight::Read { measure, .. } => tally.count(self.index, measure, wait, now),
             Flight::Write { blocks, write, saved_by, measure } => {
-                tally.count(self.index, Measure::Write(bytes(&blocks)), wait, now);
+                tally.count(self.index, Measure::Write(self.bytes_in(&blocks)), wait, now);
                 let written = Written { measure, wait, answered: now };
                 self.ledger.end_write(blocks, write);
                 match saved_by {

@@ -19,6 +19,7 @@ mod plot;
 mod redial;
 mod report;
 mod run;
+mod scatter;
 mod shell;
 mod tally;
 mod text;

@@ -9,6 +9,7 @@ use rand::{Rng, SeedableRng};
 use rand_distr::Zipf;
 
 use crate::block::{BLOCK_SIZE, SECTOR_SIZE};
+use crate::scatter::Scatter;
 
 /// 1 MiB: the largest request, and so the smallest disk.
 pub const REQUEST_BLOCKS_MAX: u64 = 256;
@@ -86,7 +87,7 @@ impl Mix {
     }
 }
 
-/// Departures from a mix.
+/// Departures from a mix, or from the recordings.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Overrides {
     /// In bytes. Only for a mix whose requests have one size.
@@ -95,6 +96,10 @@ pub struct Overrides {
     pub no_flushes: bool,
     /// Requests begin this many bytes past a multiple of 4 KiB. Even with 0, each sector is stamped and checked.
     pub misalignment: Option<u64>,
+    /// Only so many blocks of all the disks are used, two in each 4 MiB. Requests must be of one block.
+    pub scattered_blocks: Option<u64>,
+    /// Recorded guests are off the 4 KiB grid, and a few now and then write this many bytes a second.
+    pub storm_rate: Option<u64>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -126,24 +131,29 @@ pub struct Requests {
     /// Where the last sequential read, and the last sequential write, ended.
     read_cursor: u64,
     write_cursor: u64,
+    scatter: Option<Scatter>,
 }
 
 impl Requests {
     pub fn new(mix: Mix, disk_blocks: u64, skew: f64, seed: u64) -> Self {
         let mut rng = SmallRng::seed_from_u64(seed);
-        let golden_section = (disk_blocks as f64 * 0.618_033_988_749_895) as u64;
-        let stride = (golden_section..).find(|stride| gcd(*stride, disk_blocks) == 1);
         Self {
             mix,
             overrides: Overrides::default(),
             disk_blocks,
             ranks: Zipf::new(disk_blocks as f64, skew).expect("the size and the skew were checked"),
-            stride: stride.expect("the size plus one is coprime to it"),
+            stride: scattering_stride(disk_blocks),
             shift: rng.random_range(0..disk_blocks),
             read_cursor: 0,
             write_cursor: 0,
+            scatter: None,
             rng,
         }
+    }
+
+    /// Draws from the scatter's blocks, as if they were the whole disk.
+    pub fn scattered(mix: Mix, scatter: Scatter, skew: f64, seed: u64) -> Self {
+        Self { scatter: Some(scatter), ..Self::new(mix, scatter.blocks, skew, seed) }
     }
 
     pub fn with(self, overrides: Overrides) -> Self {
@@ -177,6 +187,7 @@ impl Requests {
             Mix::Append => (USUAL_WRITE, self.onward(USUAL_WRITE, small, self.disk_blocks)),
             Mix::SeqRead => (Kind::Read, self.onward(Kind::Read, large, self.disk_blocks)),
         };
+        let blocks = self.scatter.map(|scatter| scatter.place(blocks.start)).map_or(blocks, |at| at..at + 1);
         let is_unflushed = self.overrides.no_flushes && kind != Kind::Read;
         let bytes_early =
             self.overrides.misalignment.map_or(0, |past| past.next_multiple_of(BLOCK_SIZE as u64) - past);
@@ -242,6 +253,12 @@ impl Requests {
 /// How many requests of the mixed sizes move this many blocks.
 pub fn mixed_requests_for(blocks: u64) -> u64 {
     1000 * blocks / MIXED_SIZES.iter().map(|&(length, share)| length * u64::from(share)).sum::<u64>()
+}
+
+/// Its multiples, modulo `count`, take every value once, and keep far from one another.
+pub fn scattering_stride(count: u64) -> u64 {
+    let golden_section = (count as f64 * 0.618_033_988_749_895) as u64;
+    (golden_section..).find(|stride| gcd(*stride, count) == 1).expect("the count plus one is coprime to it")
 }
 
 fn gcd(a: u64, b: u64) -> u64 {

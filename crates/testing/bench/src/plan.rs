@@ -122,6 +122,17 @@ impl Plan {
             require(fits, "a misalignment is a multiple of 512, under 4K")?;
             require(self.contents == Contents::Prefill, "a misaligned load must prefill its disks")?;
         }
+        if self.overrides.scattered_blocks.is_some() {
+            let Overrides { request_size, misalignment, .. } = self.overrides;
+            let is_small = matches!(self.mix, Mix::Small | Mix::Write | Mix::WriteFlush | Mix::Read);
+            require(
+                is_small && request_size.is_none() && misalignment.is_none(),
+                "only the mixes 4k, write, write-flush and read can be scattered, with their own size and alignment",
+            )?;
+        }
+        if let Some(rate) = self.overrides.storm_rate {
+            require((1 << 20..=100 << 30).contains(&rate), "a storm's rate must be between 1M and 100G")?;
+        }
         if let Pace::Batch { .. } = self.pace {
             let is_plain = self.warm_up.is_zero() && self.actions.is_empty() && self.mark_at.is_none();
             require(is_plain, "a fixed number of requests can have no warm-up and no mark")?;

@@ -57,7 +57,7 @@ pub struct Interval {
 impl Totals {
     pub(crate) fn count(&mut self, measure: Measure) {
         match measure {
-            Measure::Read(bytes) => self.bytes_read += bytes,
+            Measure::Read(bytes) | Measure::CalmRead(bytes) => self.bytes_read += bytes,
             Measure::Write(bytes) => self.bytes_written += bytes,
             _ => return,
         }
@@ -73,9 +73,9 @@ impl Default for Interval {
 
 impl Interval {
     pub(crate) fn count(&mut self, measure: Measure, wait: Duration) {
-        self.ios += u64::from(matches!(measure, Measure::Read(_) | Measure::Write(_)));
+        self.ios += u64::from(matches!(measure, Measure::Read(_) | Measure::CalmRead(_) | Measure::Write(_)));
         match measure {
-            Measure::Read(_) => self.read.record(wait),
+            Measure::Read(_) | Measure::CalmRead(_) => self.read.record(wait),
             Measure::DurableWrite | Measure::CalmDurableWrite => self.durable_write.record(wait),
             _ => {}
         }
@@ -106,7 +106,7 @@ pub struct Phase {
     pub share_of_disks_over_1s: f64,
     /// A write's own wait, and then the wait for the flush that covers it.
     pub durable_write: Waits,
-    /// Those of them that recorded guests made while they weren't surging.
+    /// Those of them that an open loop's guests made while they weren't surging.
     #[serde(default)]
     pub calm_durable_write: Waits,
     /// A replay counts those over 64 KiB here instead, since the main number is about small writes.
@@ -116,6 +116,9 @@ pub struct Phase {
     #[serde(default)]
     pub worst_disk: Option<WorstDisk>,
     pub read: Waits,
+    /// Those of up to 64 KiB that an open loop's guests made while they weren't surging.
+    #[serde(default)]
+    pub calm_read: Waits,
     pub write: Waits,
     pub flush: Waits,
     #[serde(default)]
@@ -252,6 +255,7 @@ impl Phase {
         self.mib_per_second += other.mib_per_second;
         self.durable_write.merge(&other.durable_write);
         self.read.merge(&other.read);
+        self.calm_read.merge(&other.calm_read);
         self.write.merge(&other.write);
         self.flush.merge(&other.flush);
         self.trim.merge(&other.trim);

@@ -12,6 +12,7 @@ use crate::host::{self, Replay, Replays};
 use crate::ledger::{Ledger, Original};
 use crate::mix::Requests;
 use crate::report::{Mark, Phase, Report};
+use crate::scatter::Scatter;
 use crate::shell::Running;
 use crate::tally::{Tally, Window};
 use crate::worker::{Schedule, Worker};
@@ -149,14 +150,17 @@ impl Run<'_> {
                 Schedule::Random(Arrivals::new(&rates, burst_max, during, !seed(share[0].index)))
             }
             Pace::Host { speed } => {
-                let replays = share.iter().map(|disk| Replay::new(disk.index, disk.bytes, plan.seed));
+                let replays = share.iter().map(|disk| Replay::planned(plan, disk.index, disk.bytes));
                 Schedule::Recorded(Replays::new(replays.collect(), speed, warm_up_start..window.end))
             }
         };
         let disks = share.iter_mut().map(|disk| {
             // Clones of one image boot alike.
             let seed = seed(if plan.mix == Mix::Boot { 0 } else { disk.index });
-            let requests = || Requests::new(plan.mix, disk.blocks(), plan.skew, seed).with(plan.overrides);
+            let requests = || match Scatter::planned(plan, disk.index, disk.blocks()) {
+                Some(scatter) => Requests::scattered(plan.mix, scatter, plan.skew, seed).with(plan.overrides),
+                None => Requests::new(plan.mix, disk.blocks(), plan.skew, seed).with(plan.overrides),
+            };
             let demand = match plan.pace {
                 Pace::Closed => Demand::Until(requests(), window.end),
                 Pace::Batch { requests: count } => Demand::Count(requests(), count),

@@ -25,11 +25,13 @@ pub struct Window {
 pub enum Measure {
     /// With its size in bytes.
     Read(u64),
+    /// A small one, of a guest that wasn't surging. It counts as a read too.
+    CalmRead(u64),
     Write(u64),
     Flush,
     Trim,
     DurableWrite,
-    /// Of a recorded guest that wasn't surging. It counts as a durable write too.
+    /// Of a guest that wasn't surging. It counts as a durable write too.
     CalmDurableWrite,
     LargeDurableWrite,
 }
@@ -62,6 +64,10 @@ impl Tally {
         let phase = &mut self.phases[side];
         let (waits, bytes) = match measure {
             Measure::Read(bytes) => (&mut phase.read, Some(bytes)),
+            Measure::CalmRead(bytes) => {
+                phase.calm_read.record(wait);
+                (&mut phase.read, Some(bytes))
+            }
             Measure::Write(bytes) => (&mut phase.write, Some(bytes)),
             Measure::Flush => (&mut phase.flush, None),
             Measure::Trim => (&mut phase.trim, None),

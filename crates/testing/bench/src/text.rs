@@ -80,6 +80,7 @@ impl Report {
             Some(summed_up("  not surging", &phase.calm_durable_write)),
             Some(summed_up("  over 64 KiB", &phase.large_durable_write)),
             Some(summed_up("read", &phase.read)),
+            Some(summed_up("  not surging", &phase.calm_read)),
             Some(summed_up("write", &phase.write)),
             Some(summed_up("flush", &phase.flush)),
             Some(summed_up("trim", &phase.trim)),

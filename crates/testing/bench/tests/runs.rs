@@ -183,9 +183,26 @@ async fn every_mix_passes_on_an_honest_server() {
 }
 
 #[tokio::test]
+async fn a_scattered_load_fills_only_its_own_blocks_and_finds_them_under_another_seed() {
+    with_server(async |_, plan| {
+        let overrides = Overrides { scattered_blocks: Some(1000), ..Overrides::default() };
+        let reads = Plan { mix: Mix::Read, contents: Contents::Prefilled, ..plan };
+        let scattered = Plan { overrides, ..reads.clone() };
+        assert_eq!(run(Plan { contents: Contents::Prefill, ..scattered.clone() }).await.void, None);
+        let report = run(Plan { seed: 2, ..scattered.clone() }).await;
+        assert_eq!(report.void, None);
+        assert!((300..=report.before.read.count()).contains(&report.before.calm_read.count()));
+        assert_void(&run(reads).await, "zeros");
+        assert!(kelpie_bench::run(&Plan { mix: Mix::Mixed, ..scattered }).is_err());
+    })
+    .await;
+}
+
+#[tokio::test]
 async fn misaligned_writes_begin_past_a_block_and_are_read_back_by_the_sector() {
     with_both_servers(async |_, over_nbd, over_vhost| {
-        let overrides = Overrides { request_size: Some(4096), misalignment: Some(3584), no_flushes: false };
+        let overrides =
+            Overrides { request_size: Some(4096), misalignment: Some(3584), ..Overrides::default() };
         let (pace, duration) = (Pace::Batch { requests: 400 }, Duration::from_secs(3600));
         for plan in [over_nbd, over_vhost] {
             let report = run(Plan {
@@ -318,7 +335,7 @@ async fn vhost_user_reads_what_nbd_wrote_and_notices_wrong_data_and_errors() {
 #[tokio::test]
 async fn a_batch_makes_exactly_its_requests_in_the_size_asked_for() {
     with_server(async |_, plan| {
-        let overrides = Overrides { request_size: Some(32 << 10), no_flushes: true, misalignment: None };
+        let overrides = Overrides { request_size: Some(32 << 10), no_flushes: true, ..Overrides::default() };
         let (pace, duration) = (Pace::Batch { requests: 50 }, Duration::from_secs(3600));
         let report = run(Plan { mix: Mix::Write, overrides, pace, duration, ..plan }).await;
         assert_eq!((report.totals.ios, report.totals.bytes_written), (100, 100 * (32 << 10)));

@@ -26,7 +26,7 @@ pub fn ideal_report(plan: &Plan, bytes_per_second: u64) -> Result<Report, Error>
     let (began, period) = (Instant::now(), Duration::from_micros(PERIOD_US).div_f64(speed));
     let window =
         Window { start: began + period, mark: None, end: began + 2 * period, interval: plan.interval };
-    let replays = disks().iter().enumerate().map(|(index, disk)| Replay::new(index, disk.bytes, plan.seed));
+    let replays = disks().iter().enumerate().map(|(index, disk)| Replay::planned(plan, index, disk.bytes));
     let mut replays = Replays::new(replays.collect(), speed, began..window.end);
     let mut server = FairQueue::new(rate, began, window);
     while let Some((due, disk, request)) = replays.take_due(window.end) {

@@ -2,12 +2,14 @@
 //!
 //! `traces/host.txt` gives each disk 30 s of a recording from `trace`, which `replay` plays round and round.
 //! `setup` makes, fills and clones the disks, and plans their snapshots. `statistics` describes the result.
-//! `surge` says which writes are part of one, and `ideal` what they would all wait if only a link held them up.
+//! `surge` says which requests are part of one, and `ideal` what writes would wait if only a link held them up.
+//! `storms` makes the load harder.
 
 mod ideal;
 mod replay;
 mod setup;
 mod statistics;
+mod storms;
 mod surge;
 mod trace;
 
@@ -25,7 +27,7 @@ use crate::block::{GOLDEN, scramble};
 /// As long as the main number's two phases, so that they meet the same requests.
 const PERIOD_US: u64 = 30_000_000;
 /// The main number is the wait of writes up to this size.
-const SMALL_WRITE_MAX: u64 = 64 << 10;
+const SMALL_REQUEST_MAX: u64 = 64 << 10;
 
 #[derive(Debug)]
 pub struct HostDisk {

@@ -3,7 +3,8 @@
 use std::ops::Range;
 use std::time::{Duration, Instant};
 
-use super::{PERIOD_US, Recorded, disks, draw, trace};
+use super::{PERIOD_US, Recorded, disks, draw, storms, trace};
+use crate::Plan;
 use crate::block::{BLOCK_SIZE, SECTOR_SIZE};
 
 const BLOCK_SECTORS: u64 = (BLOCK_SIZE / SECTOR_SIZE) as u64;
@@ -29,6 +30,26 @@ impl Replay {
         requests.sort_by_key(|request| request.at_us);
         assert!(!requests.is_empty(), "every disk of the host does something");
         Self { requests, sectors: bytes / SECTOR_SIZE as u64, played: 0 }
+    }
+
+    /// With the plan's seed, and its storms if it has any.
+    pub fn planned(plan: &Plan, index: usize, bytes: u64) -> Self {
+        let replay = Self::new(index, bytes, plan.seed);
+        match plan.overrides.storm_rate {
+            Some(rate) => replay.with_storms(index, plan.seed, rate),
+            None => replay,
+        }
+    }
+
+    fn with_storms(mut self, index: usize, seed: u64, bytes_per_second: u64) -> Self {
+        if !disks()[index].recording.ends_with("sector-63") {
+            for Recorded { sectors, .. } in &mut self.requests {
+                *sectors = sectors.start + storms::FIRST_SECTOR..sectors.end + storms::FIRST_SECTOR;
+            }
+        }
+        self.requests.extend(storms::requests(index, seed, bytes_per_second));
+        self.requests.sort_by_key(|request| request.at_us);
+        self
     }
 
     fn place(&self) -> (u64, &Recorded) {
@@ -101,6 +122,7 @@ impl Replays {
 
 #[cfg(test)]
 mod tests {
+    use super::super::Operation;
     use super::super::setup::snapshot_order;
     use super::*;
 
@@ -118,6 +140,16 @@ mod tests {
         }
         snapshot_order(1).into_iter().for_each(|index| add(&[index as u64]));
         assert_eq!(format!("{:016x}", digest.digest()), "5435717380584e53");
+    }
+
+    #[test]
+    fn with_storms_nearly_every_write_is_off_the_grid_and_all_fit() {
+        let replay = |index| Replay::new(index, 1 << 20, 2).with_storms(index, 2, 10_000_000).laps(2);
+        let all = (0..disks().len()).flat_map(replay);
+        let writes: Vec<_> = all.filter(|request| request.operation == Operation::Write).collect();
+        assert!(writes.iter().all(|write| write.sectors.end <= 2048));
+        let on_grid = writes.iter().filter(|write| write.sectors.start % 8 == 0).count();
+        assert!(on_grid < writes.len() / 50, "{on_grid} of {}", writes.len());
     }
 
     #[test]

@@ -4,7 +4,7 @@ use std::collections::btree_map::Entry;
 use std::collections::{BTreeMap, BTreeSet};
 
 use super::{disks, draw, filled_as};
-use crate::attach::{attach, disconnect, fill, in_parallel, write};
+use crate::attach::{Attached, attach, disconnect, fill, in_parallel, write};
 use crate::disk::Demand;
 use crate::mix::{Requests, mixed_requests_for};
 use crate::shell::output_of;
@@ -98,7 +98,8 @@ fn age(site: &Site, plan: &Plan, run: u64) -> Result<(), Error> {
         let told = in_parallel(&mut wanted, |(name, _)| site.tell(&format!("snapshot {verb} {name}@ageing")));
         told.into_iter().try_for_each(|output| output.map(drop))
     };
-    let at_random = |blocks: u64| {
+    let at_random = |disk: &Attached| {
+        let blocks = disk.blocks();
         let count = mixed_requests_for(blocks / u64::from(SNAPSHOTS_PER_OVERWRITE));
         Demand::Count(Requests::new(Mix::MixedWrite, blocks, 0.0, rand::random()), count)
     };
