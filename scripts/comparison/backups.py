@@ -10,7 +10,7 @@ import time
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
 
-from . import six_hosts
+from . import losing, six_hosts
 from .clusters import Kelpie
 from .machine import MIB, Json
 from .trial import Trial
@@ -20,7 +20,7 @@ AT_ONCE = 4
 
 
 def backed_up(trial: Trial) -> Json:
-    return six_hosts.lose_a_host(trial, trial.seconds(six_hosts.PHASE_SECONDS), 0, backing_up(trial))
+    return six_hosts.lose_a_host(trial, trial.seconds(losing.PHASE_SECONDS), 0, backing_up(trial))
 
 
 @contextlib.contextmanager

@@ -1,4 +1,4 @@
-"""The systems under test. Kelpie and Ceph are six nodes with three copies; the others are yardsticks.
+"""The systems under test. Kelpie and Ceph are clusters with three copies; the others are yardsticks.
 
 `start` makes no disks: a row asks for those that it needs, or has `kelpie bench host` make its own with `host_flags`.
 """
@@ -15,28 +15,21 @@ import sys
 import urllib.request
 from abc import ABC, abstractmethod
 from argparse import Namespace
-from dataclasses import dataclass
 from pathlib import Path
 from typing import Any
 
-from . import machine, reserving
-from .hosts import NETWORK, NODES, SWITCH_ADDRESS, Loopback, Switched
+from . import devices, machine, reserving
+from .hosts import NETWORK, NODES, SWITCH_ADDRESS, Crowded, Loopback, Switched
 from .machine import MIB, Counters, Failure, Json, Words, call, is_free, wait_until
+from .setups import Setup
 
 # Both systems are told to give up on a silent host this soon, so that repair happens while we watch.
 REPAIR_AFTER_SECONDS = 8
+# Nodes count the waits of requests that take this long apart. It is the goal for the p99.
+SLOW_REQUEST_MS = 10
 # A full host has 200 MB of memory for each TB.
 MEMORY_PER_BYTE = 200e6 / 1e12
 CEPH_SCRIPT = Path(__file__).resolve().parent.parent / "ceph"
-
-
-@dataclass(frozen=True)
-class Setup:
-    tmpfs: bool = False
-    vhost: bool = False
-    large_cache: bool = False
-    # Each host's link. With none, the nodes share loopback and all the cores.
-    gbit: int = 0
 
 
 def host_disks(options: Namespace, span_mib: int) -> dict[str, int]:
@@ -69,7 +62,8 @@ class Cluster(ABC):
 
     def __init__(self, folder: Path, options: Namespace, setup: Setup) -> None:
         self.folder, self.options, self.setup = folder, options, setup
-        self.hosts = Switched(setup.gbit) if setup.gbit else Loopback()
+        self.hosts = Switched(setup.gbit) if setup.gbit else Crowded() if setup.is_large else Loopback()
+        self.size: int = options.nodes if setup.is_large else NODES
         self.filled: set[str] = set()
 
     @abstractmethod
@@ -137,6 +131,10 @@ class Replicated(Cluster):
     @abstractmethod
     def blames_drive(self, index: int) -> bool: ...
 
+    def cap_drives(self) -> None:
+        """Comes once the disks have been filled, which would otherwise take minutes."""
+        assert not self.setup.caps, "the plan gives capped rows only to Kelpies"
+
     def is_settled(self) -> bool:
         return self.health() == (True, 0)
 
@@ -144,17 +142,26 @@ class Replicated(Cluster):
 class Kelpie(Replicated):
     """Any release. Those up to fa0616ac serve disks by their bare names, and the first had no reservations."""
 
-    poll_seconds = 0.25
-
     def __init__(self, binary: Path, *common: Any) -> None:
         super().__init__(*common)
         self.binary, self.env = binary, dict(os.environ)
         self.nodes: dict[int, subprocess.Popen[bytes]] = {}
         self.cache_mib = 1024 if self.setup.large_cache else self.options.cache_mib
+        # Each look calls every node.
+        self.poll_seconds = 1 if self.setup.is_large else 0.25
         self.run_dir = self.options.work[True] / "run"
+        # What a host has on its system drive.
+        self.state_dir = self.options.work[False] / "state"
+        self.env["XDG_STATE_HOME"] = str(self.state_dir)
+        self.node_help = call(binary, "node", "--help")
+        # Undone once the nodes have ended.
+        self.mounts, self.caps = contextlib.ExitStack(), contextlib.ExitStack()
+        self.is_capped = False
+        # A guest's own requests must not cross a capped link, or count as the cluster's traffic.
+        self.has_unix_sockets = self.setup.gbit > 0 or self.setup.is_large
         self.gives_urls = has_command(binary, "disk", "url")
         self.has_reservations = has_command(binary, "disk", "attach")
-        self.reserves = self.setup.vhost or (self.setup.gbit > 0 and self.has_reservations)
+        self.reserves = self.setup.vhost or (self.has_unix_sockets and self.has_reservations)
         # The gateway and URI of each disk that `uri` has reserved.
         self.reserved: dict[str, tuple[int, str]] = {}
 
@@ -168,23 +175,43 @@ class Kelpie(Replicated):
         return self.folder / f"n{index}.sockets"
 
     def nbd(self, index: int) -> str:
-        """A guest's own requests must not cross a capped link."""
-        return f"unix:{self.sockets(index)}/all" if self.setup.gbit else self.endpoint(index, 2)
+        return f"unix:{self.sockets(index)}/all" if self.has_unix_sockets else self.endpoint(index, 2)
+
+    def storage(self, index: int) -> dict[str, Path]:
+        """A folder on each of the node's devices, by its role."""
+        if not self.setup.devices:
+            return {"drive": self.folder}
+        return {role: self.folder / f"n{index}-{role}" for role in devices.SIZES_GIB}
+
+    def cap_drives(self) -> None:
+        # Devices of their own still show much without caps, and the figures say if they had none.
+        if self.setup.caps and (self.setup.capped or devices.can_cap()):
+            folders = [folder for index in self.nodes for folder in self.storage(index).values()]
+            self.caps.enter_context(devices.capping(self.node_pids(), folders, self.setup.caps))
+            self.is_capped = True
 
     def start(self, data_mib: float, has_scaled_caches: bool) -> None:
         # A killed node's sockets stay open until the kernel has finished its I/O.
-        ports = range(self.options.base_port, self.options.base_port + 3 * NODES)
+        ports = range(self.options.base_port, self.options.base_port + 3 * self.size)
         wait_until(lambda: all(map(is_free, ports)), "the last cluster's ports", 30)
         if has_scaled_caches:
             # The store's memory is in proportion by itself, but for its floor. It has all of the share.
             self.env |= {"KELPIE_STORE_MEMORY": "64K", "KELPIE_BLOCK_CACHE": "64K"}
+        elif self.setup.quartered:
+            # The disk that makes most of the reads would fit the usual cache, as no real one does.
+            self.env["KELPIE_BLOCK_CACHE"] = "8M"
         self.folder.mkdir()
         (self.folder / "secret").touch(mode=0o600)
         (self.folder / "secret").write_text(os.urandom(32).hex())
-        for index in range(NODES):
+        for index in range(self.size):
             self.sockets(index).mkdir()
+            if self.setup.devices:
+                for role, folder in self.storage(index).items():
+                    self.mounts.enter_context(devices.in_memory(folder, devices.SIZES_GIB[role]))
             self.start_node(index, *(["--bootstrap"] if index == 0 else []))
-            wait_until(self.has_all_started, f"n{index} to join", 90, pause=0.05)
+            # The first six join in order, so that they always get the same places.
+            if index < NODES or index == self.size - 1:
+                wait_until(self.has_all_started, f"n{index} to join", 90, pause=0.05)
 
     def start_node(self, index: int, *more: str) -> None:
         flags: dict[str, object] = {
@@ -197,15 +224,21 @@ class Kelpie(Replicated):
             "--cache-size": f"{self.cache_mib}M",
             "--repair-after": f"{REPAIR_AFTER_SECONDS}s",
         }
-        known = call(self.binary, "node", "--help")
-        newer = {"--socket-dir": self.sockets(index), "--run-dir": self.run_dir}
-        flags |= {flag: value for flag, value in newer.items() if flag in known}
+        if self.setup.devices:
+            flags |= {"--data": self.storage(index)["log"] / "data", "--drive": self.storage(index)["drive"]}
+        newer = {
+            "--socket-dir": self.sockets(index),
+            "--run-dir": self.run_dir,
+            "--anchor": self.state_dir / f"n{index}",
+            "--slow-request": f"{SLOW_REQUEST_MS}ms",
+        }
+        flags |= {flag: value for flag, value in newer.items() if f"{flag} <" in self.node_help}
         words = [f"{flag}={value}" for flag, value in flags.items()]
         argv = [*self.hosts.enter(index), *self.program(index), "node", *words, *more]
         if index in self.nodes:
             self.nodes[index].wait()
         with open(self.folder / f"n{index}.log", "a") as log:
-            self.nodes[index] = subprocess.Popen(argv, env=self.env, stdout=log, stderr=log, start_new_session=True)
+            self.nodes[index] = machine.start_lasting(argv, env=self.env, stdout=log, stderr=log)
 
     def has_all_started(self) -> bool:
         for index, node in self.nodes.items():
@@ -220,11 +253,12 @@ class Kelpie(Replicated):
         # The data is about to be deleted, and nothing gentler ends a frozen node.
         for node in self.nodes.values():
             node.kill()
-        for node in self.nodes.values():
-            node.wait()
-        for log in self.folder.glob("*.log"):
-            shutil.copy(log, keep_logs_in)
-        for folder in self.folder, self.run_dir:
+        with self.mounts, self.caps:
+            for log in self.folder.glob("*.log"):
+                shutil.copy(log, keep_logs_in)
+            for node in self.nodes.values():
+                node.wait()
+        for folder in self.folder, self.run_dir, self.state_dir:
             shutil.rmtree(folder, ignore_errors=True)
 
     def program(self, gateway: int) -> list[str]:
@@ -257,7 +291,9 @@ class Kelpie(Replicated):
         if self.gives_urls:
             return self.command("disk", "url", name, gateway=gateway).strip()
         nbd = self.nbd(gateway)
-        return f"nbd+unix:///{name}?socket={nbd.removeprefix('unix:')}" if self.setup.gbit else f"nbd://{nbd}/{name}"
+        if self.has_unix_sockets:
+            return f"nbd+unix:///{name}?socket={nbd.removeprefix('unix:')}"
+        return f"nbd://{nbd}/{name}"
 
     def release(self, name: str) -> None:
         if name in self.reserved:

@@ -25,6 +25,16 @@ def longest_wait(phase: Json) -> float:
     return max(float(phase[kind]["max_ms"]) for kind in ("durable_write", "read", "write", "flush"))
 
 
+def surging_share(phase: Json) -> float | None:
+    """Of the slowest 1% of durable writes, the percentage whose own guest was surging."""
+    floor_us = 1000 * phase["durable_write"]["p99_ms"]
+    slowest, calm = (
+        sum(count for wait_us, count in phase[kind]["histogram_us"] if wait_us >= floor_us)
+        for kind in ("durable_write", "calm_durable_write")
+    )
+    return 100 * (1 - calm / slowest) if slowest and phase["calm_durable_write"]["count"] else None
+
+
 def before_and_after(report: Json) -> Json:
     figures: Json = {}
     for side in ("before", "after"):
@@ -37,6 +47,11 @@ def before_and_after(report: Json) -> Json:
             f"worst_p99_{side}": (phase["worst_disk"] or {}).get("p99_ms"),
             f"calm_p99_{side}": phase["calm_durable_write"]["p99_ms"] or None,
             f"median_{side}": phase["durable_write"]["p50_ms"],
+            f"max_{side}": phase["durable_write"]["max_ms"],
+            f"surging_{side}": surging_share(phase),
+            f"calm_read_p99_{side}": phase["calm_read"]["p99_ms"] or None,
+            f"read_median_{side}": phase["read"]["p50_ms"],
+            f"read_max_{side}": phase["read"]["max_ms"],
             f"read_p999_{side}": phase["read"]["p999_ms"],
             f"read_p99_{side}": phase["read"]["p99_ms"],
             f"stalled_{side}": 100 * phase["share_of_disks_over_1s"],
@@ -54,7 +69,7 @@ class Fault:
         self.began = time.time()
         self.end = self.began + seconds
 
-    def signal(self, number: int, label: str, node: int = NODES - 1) -> None:
+    def signal(self, number: int, label: str, node: int = -1) -> None:
         os.kill(self.pids[node], number)
         self.note(label)
 

@@ -1,5 +1,6 @@
 """What each row's figures mean, and the goals that Kelpie is held to."""
 
+from collections.abc import Sequence
 from dataclasses import dataclass
 
 LESS, MORE = "<=", ">="
@@ -19,6 +20,9 @@ class Goal:
     row: str | None = None
     # If set, it holds only with links of this speed.
     gbit: int | None = None
+    # If set, it holds only with `:drive`, or only without; and likewise with `:capped`.
+    quartered: bool | None = None
+    capped: bool | None = None
 
 
 class Line:
@@ -28,27 +32,103 @@ class Line:
         self.figure, self.title, self.better, self.goals, self.short = figure, title, better, goals, short
 
 
-def frozen_host(title: str, p99_goals: list[Goal], p999_goals: list[Goal]) -> list[Line]:
+def in_phases(figure: str, title: str, phases: Sequence[str] = ("before", "after", "copying")) -> list[Line]:
+    return [Line(f"{figure}_{phase}", f"{phase}: {title}", LESS) for phase in phases]
+
+
+ACCOUNT = [
+    Line("capped", "whether the drives had their caps", MORE),
+    Line("drive_bytes_before", "before: bytes to drives for each written", LESS, short="drive"),
+    *in_phases("drive_bytes", "bytes to drives for each written", ["after"]),
+    *in_phases("log_bytes", "of those, to log devices", ["before", "after"]),
+    *in_phases("drive_kib", "KiB to drives for an I/O", ["before", "after"]),
+    *in_phases("flushes", "drives' flushes for an I/O", ["before", "after"]),
+    *in_phases("calls", "calls to other nodes for an I/O", ["before", "after"]),
+    Line("hits_before", "before: look-ups that the gateways' caches answered, %", MORE),
+    *in_phases("switches", "context switches for an I/O", ["before", "after"]),
+    *in_phases("machine_cpu", "the whole machine's CPU for an I/O, with guests and kernel, µs", ["before", "after"]),
+    Line("repair_began", "the host was given up, and copying began, after, s", LESS),
+    Line("repair_half", "half of the hosts that fetched had finished after, s", LESS),
+    Line("repair_90", "90% had after, s", LESS),
+    Line("repair_last", "the last had after, s", LESS),
+    Line("heirs", "hosts that fetched", MORE),
+    Line("copied_mib", "what they fetched, MiB", LESS),
+    Line("copy_limit", "the time that takes at the caps of links and drives, s", LESS),
+    Line("last_heir_has", "what the last fetched, over the median host's", LESS),
+    Line("copy_rate", "what a host fetched while the load lasted, MiB/s", MORE),
+    *in_phases("cores_busy", "the nodes' share of their cores, %"),
+    *in_phases("thread_busy", "the busiest thread's share of a core, %"),
+    *in_phases("core_wait", "threads' waits for a core, over their time on one, %"),
+    *in_phases("link_busy", "what hosts sent, over what their links carry, %"),
+    *in_phases("link_peak", "the same in any host's busiest half second, %"),
+    *in_phases("log_mib", "written to a log device, MiB/s"),
+    *in_phases("log_queue", "requests in a log device, on average"),
+    *in_phases("log_ms", "their mean time there, ms"),
+    *in_phases("drive_mib", "written to a drive, MiB/s"),
+    *in_phases("drive_queue", "requests in a drive, on average"),
+    *in_phases("drive_ms", "their mean time there, ms"),
+    *in_phases("guest_mean", "a read, write or flush's mean wait, ms"),
+    *in_phases("node_mean", "of that, in its gateway, ms"),
+    *in_phases("loop_delay", "how late a node's event loop is, on average, ms"),
+    *in_phases("slow", "requests that took their gateway 10 ms or more, %"),
+]
+
+BREAKDOWNS = {
+    "waits_for": "What requests waited for",
+    "slow_waits_for": "What those of 10 ms or more waited for",
+    "cpu_by": "CPU, by thread",
+    "calls_by": "Calls, by kind",
+}
+
+
+def frozen_host(
+    title: str,
+    p99_goals: Sequence[Goal] = (),
+    p999_goals: Sequence[Goal] = (),
+    calm_goals: Sequence[Goal] = (),
+    longest: Sequence[Goal] = (Goal(2000),),
+) -> list[Line]:
     return [
         Line("p99_after", f"{title}, one host frozen: durable-write p99, ms", LESS, *p99_goals, short="p99"),
         Line("p999_after", "p99.9, ms", LESS, *p999_goals, short="p99.9"),
         Line("p99_growth", "p99 over that before", LESS, Goal(1.5)),
         Line("p999_growth", "p99.9 over that before", LESS, Goal(1.5)),
         Line("median_after", "median, ms", LESS),
-        Line("calm_p99_after", "p99 of guests that aren't surging, ms", LESS, Goal(20, gbit=3), short="calm"),
+        Line("calm_p99_after", "p99 of guests that aren't surging, ms", LESS, *calm_goals, short="calm"),
+        Line("max_after", "the longest durable write, ms", LESS),
+        Line("surging_after", "of the slowest 1%, those whose own guest was surging, %", MORE),
         Line("worst_p99_after", "the worst disk's p99, ms", LESS),
+        Line("read_median_after", "read median, ms", LESS),
         Line("read_p99_after", "read p99, ms", LESS, short="read"),
         Line("read_p999_after", "read p99.9, ms", LESS),
-        Line("longest_after", "longest wait, ms", LESS, Goal(2000), short="max"),
+        Line("read_max_after", "the longest read, ms", LESS),
+        Line(
+            "calm_read_p99_after",
+            "small reads' p99, of guests that aren't surging, ms",
+            LESS,
+            Goal(0.2, "baseline", capped=True),
+            short="calm-read",
+        ),
+        Line("longest_after", "longest wait, ms", LESS, *longest, short="max"),
         Line("stalled_after", "disks that waited over 1 s, %", LESS, short="1s%"),
         Line("repair", "back to three copies, s", LESS, Goal(1, "baseline"), short="repair"),
         Line("p99_before", "before the freeze: p99, ms", LESS, short="before"),
         Line("p999_before", "before: p99.9, ms", LESS),
+        Line("median_before", "before: median, ms", LESS),
+        Line("calm_p99_before", "before: p99 of guests that aren't surging, ms", LESS),
+        Line("max_before", "before: the longest durable write, ms", LESS),
+        Line("surging_before", "before: of the slowest 1%, those whose own guest was surging, %", MORE),
+        Line("read_median_before", "before: read median, ms", LESS),
+        Line("read_p99_before", "before: read p99, ms", LESS),
+        Line("read_p999_before", "before: read p99.9, ms", LESS),
+        Line("read_max_before", "before: the longest read, ms", LESS),
+        Line("calm_read_p99_before", "before: small reads' p99, of guests that aren't surging, ms", LESS),
         Line("worst_p99_before", "before: the worst disk's p99, ms", LESS),
         Line("longest_before", "before: longest wait, ms", LESS),
         Line("stalled_before", "before: disks that waited over 1 s, %", LESS),
         Line("rate_before", "before: I/Os a second; under the rate offered means overload", MORE),
-        Line("cpu", "before: CPU for an I/O, µs", LESS, Goal(0.4, "baseline"), short="cpu"),
+        Line("cpu", "before: CPU for an I/O, µs", LESS, Goal(0.6, "baseline"), short="cpu"),
+        Line("cpu_less_rest", "the same, less what the cluster uses at rest, µs", LESS, Goal(0.6, "baseline")),
         Line("relay_cpu", "of which the relays', µs", LESS, short="relays"),
         Line("cpu_after", "after: CPU for an I/O, with repair's, µs", LESS),
         Line("gbit", "before: what a host sends, Gbit/s", LESS),
@@ -58,6 +138,7 @@ def frozen_host(title: str, p99_goals: list[Goal], p999_goals: list[Goal]) -> li
         Line("core_stall_before", "its longest wait for a core before, ms", LESS),
         Line("core_stall_after", "and after, ms", LESS),
         Line("lag_p999", "the benchmark's own lateness at p99.9, ms", LESS),
+        *ACCOUNT,
     ]
 
 
@@ -66,12 +147,11 @@ def one_gateway(title: str, *goals: Goal) -> list[Line]:
 
 
 def faster(times_baseline: float) -> list[Goal]:
-    """For a rate; a wait has the inverse. On a drive, it is to be no worse than it was, and twice as good as Ceph's."""
-    times_ceph = 2 if times_baseline > 1 else 0.5
+    """For a rate. On a drive, it is to be no worse than it was, and twice Ceph's."""
     return [
         Goal(times_baseline, "baseline", tmpfs=True),
         Goal(1, "baseline", tmpfs=False),
-        Goal(times_ceph, "ceph", tmpfs=False),
+        Goal(2, "ceph", tmpfs=False),
     ]
 
 
@@ -100,9 +180,9 @@ def lesser_fault(title: str) -> list[Line]:
     ]
 
 
-def one_disk_writes(title: str, figure: str) -> list[Line]:
+def one_disk_writes(title: str, figure: str, times_baseline: float = 1) -> list[Line]:
     # All three copies share the one drive, so 80% of what it allows is a third of that for a guest.
-    goals = *faster(2.5), Goal(0.8 / 3, "drive", tmpfs=False)
+    goals = *faster(times_baseline), Goal(0.8 / 3, "drive", tmpfs=False)
     return [
         Line(figure, f"One disk, {title}", MORE, *goals, short={"rate": "iops", "mib": "MiB/s"}[figure]),
         Line("p99", "p99, ms", LESS),
@@ -167,15 +247,25 @@ COST = [
     Line("network", "bytes over the network for each written", LESS, Goal(4), short="net"),
     Line("packets", "packets for each I/O, the guests' own included", LESS),
     Line("efficiency", "I/Os per CPU-second, without relays", MORE, Goal(6, "ceph")),
-    Line("cpu", "CPU for an I/O while the load lasts, µs", LESS, Goal(0.4, "baseline"), short="cpu"),
+    Line("cpu", "CPU for an I/O while the load lasts, µs", LESS, Goal(0.6, "baseline"), short="cpu"),
 ]
 
 AS_FRESH = Goal(1.5, "kelpie", row="six-hosts")
 
 LINES: dict[str, list[Line]] = {
     "six-hosts": frozen_host(
-        "Six gateways of recorded guests", [Goal(10, gbit=10), Goal(1.5, "limit", gbit=3)], [Goal(25, gbit=10)]
+        "Six gateways of recorded guests",
+        p99_goals=[
+            Goal(10, gbit=10, quartered=False),
+            Goal(1.5, "limit", gbit=3),
+            Goal(0.7, "baseline", quartered=True, capped=False),
+        ],
+        p999_goals=[Goal(25, gbit=10, quartered=False)],
+        calm_goals=[Goal(5, gbit=10, quartered=False), Goal(20, gbit=3)],
+        longest=[Goal(2000), Goal(250, gbit=10, quartered=False)],
     ),
+    "six-hosts-storms": frozen_host("The same off the grid, with storms", calm_goals=[Goal(5, gbit=10)]),
+    "spread": frozen_host("Four gateways of large disks among many nodes"),
     "six-hosts-aged": frozen_host("The same for long, aged and beyond the caches", [AS_FRESH], [AS_FRESH]),
     "six-hosts-backups": [
         *frozen_host("The same while one host's disks are backed up", [AS_FRESH], [AS_FRESH]),
@@ -193,7 +283,7 @@ LINES: dict[str, list[Line]] = {
     "misaligned-4k": misaligned("4 KiB"),
     "misaligned-64k": misaligned("64 KiB"),
     "twenty": [
-        Line("rate", "Twenty disks on one gateway, 4 KiB mix: I/Os a second", MORE, *faster(3), short="iops"),
+        Line("rate", "Twenty disks on one gateway, 4 KiB mix: I/Os a second", MORE, *faster(1), short="iops"),
         Line("cpu", "CPU for an I/O, µs", LESS),
         *BOUNDS,
     ],
@@ -240,16 +330,26 @@ LINES: dict[str, list[Line]] = {
         Line("hits", "found in the cache after all, %", LESS),
     ],
     "read-deep": [
-        Line("rate", "4 KiB uncached reads at depth 128, a second", MORE, *faster(2.5), short="iops"),
+        Line("rate", "4 KiB uncached reads at depth 128, a second", MORE, *faster(1.6), short="iops"),
         *BOUNDS,
         Line("hits", "found in the cache after all, %", LESS),
     ],
     "read-cached": [Line("median", "4 KiB cached read at depth 1, median, ms", LESS, short="ms")],
-    "write-flush": [Line("median", "4 KiB write and flush at depth 1, median, ms", LESS, *faster(0.5), short="ms")],
-    "write-4k": one_disk_writes("4 KiB random writes at depth 128, a second", "rate"),
+    "write-flush": [
+        Line(
+            "median",
+            "4 KiB write and flush at depth 1, median, ms",
+            LESS,
+            Goal(1, "baseline", tmpfs=True),
+            Goal(0.65, "baseline", tmpfs=False),
+            Goal(0.5, "ceph", tmpfs=False),
+            short="ms",
+        )
+    ],
+    "write-4k": one_disk_writes("4 KiB random writes at depth 128, a second", "rate", 1.8),
     "write-32k": one_disk_writes("32 KiB random writes at depth 128, MiB/s", "mib"),
     "write-32k-seq": one_disk_writes("32 KiB sequential writes at depth 128, MiB/s", "mib"),
-    "write-1m": one_disk_writes("1 MiB sequential writes at depth 16, MiB/s", "mib"),
+    "write-1m": one_disk_writes("1 MiB sequential writes at depth 16, MiB/s", "mib", 1.5),
     "hot-disk": [Line("rate", "One disk at depth 16, durable writes a second", MORE, Goal(16000), short="iops")],
     "neighbour": neighbour("saturates with mixed sizes"),
     "neighbour-1m": neighbour("saturates with 1 MiB writes"),

@@ -8,6 +8,8 @@ from . import machine
 from .machine import Failure, call
 
 NODES = 6
+# Of a large cluster: the first so many nodes have guests.
+GATEWAYS = 4
 # RFC 2544 sets these addresses aside for benchmarks. They exist only in namespaces that this file makes.
 NETWORK, SWITCH_ADDRESS = "198.18.0.0/24", "198.18.0.254"
 MTU = 9000
@@ -17,15 +19,31 @@ BURST = "256k"
 QUEUE_SECONDS = 0.02
 
 
+def share_of(cores: list[int], host: int, hosts: int) -> list[int]:
+    """With fewer cores than hosts, some share one."""
+    each = max(1, len(cores) // hosts)
+    return [cores[place % len(cores)] for place in range(host * each, (host + 1) * each)]
+
+
 class Loopback:
     """Every node has all the cores, and the network costs only CPU time."""
+
+    def __init__(self) -> None:
+        self.cores = sorted(os.sched_getaffinity(0))
 
     def address(self, host: int) -> str:
         return "127.0.0.1"
 
+    def cores_of(self, host: int) -> list[int]:
+        return self.cores
+
     def enter(self, host: int) -> list[str]:
         """Goes before a command that is to run on that host."""
-        return []
+        return ["taskset", "--cpu-list", ",".join(map(str, self.cores_of(host)))]
+
+    def sent_by(self, host: int) -> int:
+        """Bytes, on its own link, if it has one."""
+        return 0
 
     def sent(self) -> tuple[int, int]:
         """Bytes and packets, of all hosts."""
@@ -33,6 +51,14 @@ class Loopback:
 
     def close(self) -> None:
         pass
+
+
+class Crowded(Loopback):
+    """The gateways have half of the cores, each its own. In a fleet, other hosts' work wouldn't hold them up."""
+
+    def cores_of(self, host: int) -> list[int]:
+        half = len(self.cores) // 2
+        return share_of(self.cores[:half] or self.cores, host, GATEWAYS) if host < GATEWAYS else self.cores[half:]
 
 
 class Switched(Loopback):
@@ -43,9 +69,9 @@ class Switched(Loopback):
     """
 
     def __init__(self, gbit: int) -> None:
-        if not machine.has_private_network():
+        if not machine.has_private_namespaces():
             raise Failure("capped links take root")
-        self.cores = sorted(os.sched_getaffinity(0))
+        super().__init__()
         self.anchors: list[subprocess.Popen[bytes]] = []
         call(*f"ip link add switch mtu {MTU} up type bridge".split())
         try:
@@ -94,13 +120,13 @@ class Switched(Loopback):
         return f"198.18.0.{host + 1}"
 
     def cores_of(self, host: int) -> list[int]:
-        """With fewer cores than hosts, some share one."""
-        each = max(1, len(self.cores) // NODES)
-        return [self.cores[place % len(self.cores)] for place in range(host * each, (host + 1) * each)]
+        return share_of(self.cores, host, NODES)
 
     def enter(self, host: int) -> list[str]:
-        cores = ",".join(map(str, self.cores_of(host)))
-        return ["nsenter", f"--net=/proc/{self.anchors[host].pid}/ns/net", "taskset", "--cpu-list", cores]
+        return ["nsenter", f"--net=/proc/{self.anchors[host].pid}/ns/net", *super().enter(host)]
+
+    def sent_by(self, host: int) -> int:
+        return machine.sent_on("eth0", self.anchors[host].pid)[0]
 
     def sent(self) -> tuple[int, int]:
         ports = [machine.sent_on(f"port{host}") for host in range(NODES)]

@@ -6,6 +6,7 @@ sends, and confirms each read with two other hosts. The server's own logic is fr
 
 import functools
 import json
+import math
 import os
 import socket
 import statistics
@@ -16,16 +17,16 @@ from collections.abc import Callable
 from dataclasses import dataclass
 from pathlib import Path
 
-from . import machine
-from .clusters import REPAIR_AFTER_SECONDS, Drive, Setup, host_disks
-from .hosts import NODES
-from .machine import MIB, Json, call
-from .six_hosts import seed_of
+from . import devices, machine
+from .clusters import REPAIR_AFTER_SECONDS, Drive, host_disks
+from .hosts import GATEWAYS, NODES
+from .machine import MIB, Json, Words, call
+from .setups import COPIES, COPIES_SENT, Setup
+from .six_hosts import seed_of, storm_flags
 from .trial import HOST_PEAK_RATE
 
-COPIES = 3
-# One copy in six is on the gateway's own host.
-COPIES_SENT = COPIES * (NODES - 1) / NODES
+# Of the mix `4k`.
+WRITE_SHARE, WRITES_PER_FLUSH = 0.7, 8
 REMOTE_READ_SHARE = 1 - COPIES / NODES
 # AES-256-GCM with VAES, and CRC32C of data that isn't in a cache, on one core of an AMD EPYC.
 CIPHER_SECONDS_PER_BYTE = 78e-6 / MIB
@@ -96,14 +97,19 @@ def costs_in(folder: Path) -> Costs:
     )
 
 
+@functools.cache
+def costs_on_devices(tmpfs: Path) -> Costs:
+    with devices.in_memory(tmpfs / "limit", devices.SIZES_GIB["log"]) as folder:
+        return costs_in(folder)
+
+
 class Machine:
     """What one run of one row has to work with."""
 
     def __init__(self, options: Namespace, setup: Setup, seed: int) -> None:
-        self.options, self.seed, self.folder = options, seed, options.work[setup.tmpfs]
-        self.costs, self.cores = costs_in(self.folder), len(os.sched_getaffinity(0))
-        # In bytes a second, each way. Zero means no cap.
-        self.link = setup.gbit * 1e9 / 8
+        self.options, self.setup, self.seed, self.folder = options, setup, seed, options.work[setup.is_in_memory]
+        self.costs = costs_on_devices(self.folder) if setup.devices else costs_in(self.folder)
+        self.cores, self.link = len(os.sched_getaffinity(0)), setup.link
 
     def byte_seconds(self, write_share: float) -> float:
         """The CPU time of all hosts for one of a guest's bytes."""
@@ -113,14 +119,20 @@ class Machine:
         read = REMOTE_READ_SHARE * hop + costs.stored_byte
         return costs.socket_byte + CHECKSUM_SECONDS_PER_BYTE + write_share * write + (1 - write_share) * read
 
-    def fair_queue(self, seeds: list[int], speed: float) -> Json:
-        """The waits of hosts with these seeds, if only their links held them up, or else only the cores."""
-        rate = self.link / COPIES_SENT or self.cores / self.byte_seconds(1)
+    def fair_queue(self, seeds: list[int], speed: float, flags: Words = ()) -> Json:
+        """The waits of hosts with these seeds, if only their links or a shared drive held them up, or else the cores.
+
+        Each host is given the whole of that drive, as if no two ever surged at once.
+        """
+        rate = self.setup.link_takes or self.cores / self.byte_seconds(1)
+        if self.setup.quartered:
+            cap = self.setup.caps.write_bps if self.setup.caps else math.inf
+            rate = min(rate, min(cap, MIB * drive_speed(self.folder, "seq-write", 1024, 16)[0]) / COPIES)
         speed *= self.options.rate / HOST_PEAK_RATE
         with tempfile.TemporaryDirectory() as folder:
             bench, paths = [self.options.bench, "bench"], [f"{folder}/{seed}" for seed in seeds]
             for seed, path in zip(seeds, paths, strict=True):
-                call(*bench, "host", "--ideal", round(rate), "--seed", seed, "--speed", speed, "--out", path)
+                call(*bench, "host", "--ideal", round(rate), "--seed", seed, "--speed", speed, *flags, "--out", path)
             phase: Json = json.loads(call(*bench, "merge", *paths, "--json"))["before"]
         return phase
 
@@ -137,18 +149,24 @@ class Machine:
 Limit = Callable[[Machine], Json]
 
 
-def six_hosts(at: Machine) -> Json:
-    figures: Json = {"cpu": at.recorded_cpu_us()}
+def six_hosts(at: Machine, flags: Words = ()) -> Json:
+    """A write waits for its turn in the ideal queue, and then as long as a lone one does."""
+    write, read = lone_write(at)["median"], lone_read(at)["median"]
+    figures: Json = {"cpu": at.recorded_cpu_us(), "drive_bytes_before": None if at.setup.tmpfs else COPIES}
     for side, hosts in ("before", NODES), ("after", NODES - 1):
-        phase = at.fair_queue([seed_of(host, at.seed) for host in range(hosts)], speed=1)
-        figures |= {
-            f"p99_{side}": phase["durable_write"]["p99_ms"],
-            f"p999_{side}": phase["durable_write"]["p999_ms"],
-            f"calm_p99_{side}": phase["calm_durable_write"]["p99_ms"],
-        }
+        phase = at.fair_queue([seed_of(host, at.seed) for host in range(hosts)], at.setup.speed, flags)
+        queued = {name: phase["durable_write"][f"{name}_ms"] for name in ("p99", "p999", "max")}
+        queued |= {"median": phase["durable_write"]["p50_ms"], "calm_p99": phase["calm_durable_write"]["p99_ms"]}
+        figures |= {f"{name}_{side}": write + wait for name, wait in queued.items()}
+        figures |= {f"{name}_{side}": read for name in ("read_median", "calm_read_p99")}
     # Each clone counts in full, which stands in for what the snapshots hold.
-    lost_bytes = COPIES * MIB * sum(host_disks(at.options, at.options.small_span_mib).values())
-    return figures | {"repair": REPAIR_AFTER_SECONDS + lost_bytes / (at.link * (NODES - 1))}
+    lost_bytes = COPIES * MIB * sum(host_disks(at.options, at.setup.span_mib(at.options)).values())
+    return figures | {"repair": REPAIR_AFTER_SECONDS + (at.setup.seconds_to_copy(lost_bytes, NODES - 1) or 0)}
+
+
+def storms(at: Machine) -> Json:
+    """The storms' bytes aren't in the limit for CPU, so there is none."""
+    return six_hosts(at, storm_flags(at.setup)) | {"cpu": None}
 
 
 def fast_host(speed: int) -> Limit:
@@ -157,6 +175,21 @@ def fast_host(speed: int) -> Limit:
         return {"p99": waits["p99_ms"], "p999": waits["p999_ms"], "kept_up": 100}
 
     return limit
+
+
+def spread(at: Machine) -> Json:
+    """At 4 KiB no link or drive has a queue, so every request could wait only what a lone one does."""
+    write, read, flushes = lone_write(at)["median"], lone_read(at)["median"], WRITE_SHARE / WRITES_PER_FLUSH
+    # Hardly any copy is on the gateway's own host, but its log can be.
+    calls = 2 + (1 - WRITE_SHARE)
+    cpu = 1e6 * ((1 + flushes + 2 * calls) * at.costs.message + 4096 * at.byte_seconds(WRITE_SHARE))
+    lost_bytes = COPIES * GATEWAYS * at.options.scattered_blocks * 4096 / at.options.nodes
+    copying = at.setup.seconds_to_copy(lost_bytes, at.options.nodes - 1) or 0
+    figures = {"cpu": cpu, "cpu_less_rest": cpu, "repair": REPAIR_AFTER_SECONDS + copying}
+    for side in "before", "after":
+        figures |= {f"{name}_{side}": write for name in ("median", "p99", "p999", "calm_p99")}
+        figures |= {f"{name}_{side}": read for name in ("read_median", "read_p99", "calm_read_p99")}
+    return figures | {"drive_bytes_before": COPIES, "calls_before": calls}
 
 
 def saturated(mix: str, kib: int, depth: int, write_share: float, disks: int = 1) -> Limit:

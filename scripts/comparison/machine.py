@@ -8,6 +8,7 @@ import socket
 import subprocess
 import time
 from collections.abc import Callable, Iterator, Mapping, Sequence
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import Any
 
@@ -21,12 +22,34 @@ Words = Sequence[object]
 MIB = 1 << 20
 BLKIO = Path("/sys/fs/cgroup/blkio")
 CPU = Path("/sys/fs/cgroup/cpu")
-CLONE_NEWNET = 0x40000000
+CLONE_NEWNS, CLONE_NEWNET = 0x20000, 0x40000000
 FIRST_NETWORK = os.readlink("/proc/self/ns/net")
+# Goes before a command that is to die with the thread that starts it.
+TETHER = ["setpriv", "--pdeathsig", "KILL"]
+# A thread that lasts as long as this process does.
+PARENT = ThreadPoolExecutor(1)
 
 
 class Failure(Exception):
     """A row can't be counted."""
+
+
+def start_lasting(argv: Words, **how: Any) -> subprocess.Popen[Any]:
+    """A server in a group of its own, which the kernel kills if this process dies."""
+    words = [*TETHER, *map(str, argv)]
+    return PARENT.submit(lambda: subprocess.Popen(words, start_new_session=True, **how)).result()
+
+
+@contextlib.contextmanager
+def finally_running(*argv: object) -> Iterator[None]:
+    """Runs a command that cleans up once the block has ended, or this process has, even by SIGKILL.
+
+    It is tried for half a minute, since killed processes take a while to go.
+    """
+    script = 'cat; for _ in $(seq 300); do "$@" 2>/dev/null && exit; sleep 0.1; done; "$@"'
+    words = ["sh", "-c", script, "sh", *map(str, argv)]
+    with subprocess.Popen(words, stdin=subprocess.PIPE, stdout=subprocess.DEVNULL, start_new_session=True):
+        yield
 
 
 @contextlib.contextmanager
@@ -75,15 +98,19 @@ def is_free(port: int) -> bool:
     return True
 
 
-def enter_private_network() -> bool:
-    """From now on, the loopback interface carries only this process's and its children's traffic. It takes root."""
-    if ctypes.CDLL(None).unshare(CLONE_NEWNET):
+def enter_private_namespaces() -> bool:
+    """From now on, the network and new mounts are only this process's and its children's, and end with them.
+
+    It takes root, and must come before any thread is started.
+    """
+    if ctypes.CDLL(None).unshare(CLONE_NEWNET | CLONE_NEWNS):
         return False
+    call("mount", "--make-rslave", "/")
     call("ip", "link", "set", "lo", "up")
     return True
 
 
-def has_private_network() -> bool:
+def has_private_namespaces() -> bool:
     return os.readlink("/proc/self/ns/net") != FIRST_NETWORK
 
 
@@ -128,9 +155,9 @@ def forget_peak_memory(pid: int) -> None:
     Path(f"/proc/{pid}/clear_refs").write_text("5")
 
 
-def sent_on(interface: str) -> tuple[int, int]:
-    """Bytes and packets."""
-    lines = (line.replace(":", " ").split() for line in Path("/proc/net/dev").read_text().splitlines())
+def sent_on(interface: str, pid: int | str = "self") -> tuple[int, int]:
+    """Bytes and packets, in that process's namespace."""
+    lines = (line.replace(":", " ").split() for line in Path(f"/proc/{pid}/net/dev").read_text().splitlines())
     fields = next(line for line in lines if line[0] == interface)
     return int(fields[9]), int(fields[10])
 
@@ -140,6 +167,14 @@ def drive_of(folder: Path) -> Path | None:
     device = os.stat(folder).st_dev
     path = Path(f"/sys/dev/block/{os.major(device)}:{os.minor(device)}")
     return path.resolve() if path.exists() else None
+
+
+def whole_device_of(folder: Path) -> str:
+    """Its major and minor numbers, as control groups take them."""
+    drive = drive_of(folder)
+    if not drive:
+        raise Failure(f"{folder} is on no drive")
+    return ((drive.parent if (drive / "partition").exists() else drive) / "dev").read_text().strip()
 
 
 def space_mib(folder: Path) -> float:
@@ -180,11 +215,9 @@ def await_quiet(count: Callable[[], Counters], quiet_seconds: int, seconds_max: 
 @contextlib.contextmanager
 def drive_limiter(pid: int, folder: Path) -> Iterator[Callable[[int], None]]:
     """Yields a function that caps one process's reads, and its writes, at so many a second. It takes root."""
-    drive = drive_of(folder)
-    if not drive or not (BLKIO / "blkio.throttle.write_iops_device").exists():
+    if not drive_of(folder) or not (BLKIO / "blkio.throttle.write_iops_device").exists():
         raise Failure("slowing a drive takes a real one, and the blkio controller of cgroup v1")
-    whole_drive = drive.parent if (drive / "partition").exists() else drive
-    device = (whole_drive / "dev").read_text().strip()
+    device = whole_device_of(folder)
     with control_group(BLKIO, pid) as group:
 
         def limit(operations: int) -> None:
@@ -214,11 +247,11 @@ def cpu_limiter(pid: int) -> Iterator[Callable[[float, int], None]]:
 @contextlib.contextmanager
 def control_group(controller: Path, pid: int) -> Iterator[Path]:
     group = controller / f"kelpie-compare-{pid}"
-    group.mkdir()
-    try:
-        (group / "cgroup.procs").write_text(str(pid))
-        yield group
-    finally:
-        with contextlib.suppress(OSError):
-            (controller / "cgroup.procs").write_text(str(pid))
-        group.rmdir()
+    with finally_running("rmdir", group):
+        group.mkdir()
+        try:
+            (group / "cgroup.procs").write_text(str(pid))
+            yield group
+        finally:
+            with contextlib.suppress(OSError):
+                (controller / "cgroup.procs").write_text(str(pid))

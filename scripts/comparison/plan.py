@@ -1,15 +1,16 @@
 """Which rows there are, how they are named on the command line, and which of them share a cluster."""
 
 import re
-from argparse import Namespace
+from argparse import ArgumentTypeError, Namespace
 from collections.abc import Callable
 from dataclasses import dataclass, replace
 
-from . import backups, faults, limits, overload, rows, six_hosts
-from .clusters import Setup, host_disks
+from . import backups, faults, limits, overload, rows, six_hosts, spread
+from .clusters import host_disks
 from .faults import fault_row
-from .hosts import NODES
+from .hosts import GATEWAYS, NODES
 from .machine import Json
+from .setups import Setup
 from .trial import DISKS, Trial
 
 KELPIES = {"kelpie", "baseline"}
@@ -28,6 +29,7 @@ DATA_MIB: dict[str, Callable[[Namespace], float]] = {
     "host": lambda options: 1.6 * sum(host_disks(options, options.span_mib).values()),
     "small-host": lambda options: 1.6 * sum(host_disks(options, options.small_span_mib).values()),
     "six-hosts": lambda options: NODES * DATA_MIB["small-host"](options),
+    "spread": lambda options: GATEWAYS * options.scattered_blocks / 256,
     # Each clone writes to two or three slots, which Ceph copies whole.
     "clones": lambda options: min(options.solo_mib, 1024) + 12 * rows.BOOT_CLONES,
 }
@@ -44,11 +46,15 @@ class Experiment:
     has_scaled_caches: bool = False
     # Of its links, unless the row names another speed.
     gbit: int = 0
+    # It has `:devices`, unless the row says where its data is.
+    prefers_devices: bool = False
 
 
 # In the order of running. Reads come before writes, while every cache is cold.
 EXPERIMENTS = {
     "six-hosts": Experiment(six_hosts.fresh, ON_SIX_HOSTS, "six-hosts", gbit=10),
+    "six-hosts-storms": Experiment(six_hosts.stormy, KELPIES, "six-hosts", gbit=10, prefers_devices=True),
+    "spread": Experiment(spread.spread, KELPIES, "spread", prefers_devices=True),
     "six-hosts-aged": Experiment(
         six_hosts.aged, ON_SIX_HOSTS - {"first"}, "six-hosts", has_scaled_caches=True, gbit=10
     ),
@@ -103,6 +109,8 @@ EXPERIMENTS = {
 # The system `limit` runs nothing, and works these out instead.
 LIMITS: dict[str, limits.Limit] = {
     "six-hosts": limits.six_hosts,
+    "six-hosts-storms": limits.storms,
+    "spread": limits.spread,
     "six-hosts-aged": limits.six_hosts,
     "host-4x": limits.fast_host(4),
     "cost": limits.cost,
@@ -122,6 +130,7 @@ LIMITS: dict[str, limits.Limit] = {
 
 GROUPS = {
     "main": ["six-hosts", "six-hosts:vhost"],
+    "real": ["main:devices", "six-hosts:drive", "six-hosts:drive:capped", "six-hosts-storms", "spread"],
     "speeds": "read-deep write-flush write-1m write-4k misaligned-4k misaligned-64k twenty".split(),
     "fairness": ["neighbour", "neighbour-1m:3gbit"],
     "data-path": [
@@ -137,6 +146,7 @@ GROUPS = {
     "writes": ["write-flush", "write-1m", "write-32k-seq", "write-32k", "write-4k"],
     "disk": ["reads", "writes"],
     "goals": [
+        "real",
         "data-path",
         "speeds",
         "host",
@@ -159,7 +169,14 @@ GROUPS = {
     "all": ["goals", *(name for name in EXPERIMENTS if name not in ("long", "six-hosts-aged"))],
 }
 # What may follow a row's name, and the field of `Setup` that each sets.
-SUFFIXES = {"tmpfs": "tmpfs", "vhost": "vhost", "1g": "large_cache"}
+SUFFIXES = {
+    "tmpfs": "tmpfs",
+    "devices": "devices",
+    "drive": "quartered",
+    "capped": "capped",
+    "vhost": "vhost",
+    "1g": "large_cache",
+}
 
 
 @dataclass(frozen=True)
@@ -169,6 +186,8 @@ class Row:
 
     def __str__(self) -> str:
         suffixes = [suffix for suffix, field in SUFFIXES.items() if getattr(self.setup, field)]
+        if self.experiment.prefers_devices and self.setup.devices:
+            suffixes.remove("devices")
         link = [f"{self.setup.gbit}gbit"] if self.setup.gbit != self.experiment.gbit else []
         return ":".join([self.name, *suffixes, *link])
 
@@ -177,17 +196,36 @@ class Row:
         return EXPERIMENTS[self.name]
 
     def on(self, system: str) -> "Row | None":
-        """What that system runs for this row, if anything. All settings but tmpfs and the links are Kelpie's own."""
+        """What that system runs for this row, if anything. The front end and the cache are Kelpie's own settings."""
         is_its_row = self.name in LIMITS if system == "limit" else system in self.experiment.systems
         needs_drive = self.name == "slow-drive" or system == "drive"
         if not is_its_row or (needs_drive and self.setup.tmpfs):
             return None
         if system in KELPIES:
             return self
-        # In other rows, only Kelpie has a gateway to put behind a link.
-        if self.setup.gbit and not self.experiment.gbit and system != "limit":
+        # In other rows, only Kelpie has a gateway to put behind a link. Only its drives are laid out and capped.
+        is_only_kelpies = self.setup.devices or self.setup.quartered or (self.setup.gbit and not self.experiment.gbit)
+        if is_only_kelpies and system != "limit":
             return None
-        return Row(self.name, Setup(tmpfs=self.setup.tmpfs, gbit=self.setup.gbit))
+        return Row(self.name, replace(self.setup, vhost=False, large_cache=False))
+
+
+def row_of(name: str, asked: Setup) -> Row:
+    """Adds what the experiment has anyway."""
+    experiment, places = EXPERIMENTS[name], asked.tmpfs + asked.devices + asked.quartered
+    is_large, has_six_hosts = experiment.disks == "spread", experiment.disks == "six-hosts"
+    refusals = {
+        "takes only one of :tmpfs, :devices and :drive": places > 1,
+        "takes :capped only with :drive": asked.capped and not asked.quartered,
+        "doesn't take :devices": asked.devices and not (has_six_hosts or is_large),
+        "doesn't take :drive": asked.quartered and not has_six_hosts,
+        "has no links to cap": asked.gbit and is_large,
+    }
+    for why, applies in refusals.items():
+        if applies:
+            raise ArgumentTypeError(f"{name} {why}")
+    has_devices = asked.devices or (experiment.prefers_devices and not places)
+    return Row(name, replace(asked, gbit=asked.gbit or experiment.gbit, devices=has_devices, is_large=is_large))
 
 
 def parse_rows(text: str) -> list[Row]:
@@ -201,12 +239,12 @@ def parse_rows(text: str) -> list[Row]:
             elif suffix in SUFFIXES:
                 setup = replace(setup, **{SUFFIXES[suffix]: True})
             else:
-                raise ValueError(word)
+                raise ArgumentTypeError(f"{word}: no row takes :{suffix}")
         if name in GROUPS:
             return [row for part in GROUPS[name] for row in expand(part, setup)]
         if name not in EXPERIMENTS:
-            raise ValueError(word)
-        return [Row(name, replace(setup, gbit=setup.gbit or EXPERIMENTS[name].gbit))]
+            raise ArgumentTypeError(f"there is no row {name}")
+        return [row_of(name, setup)]
 
     return list(dict.fromkeys(row for word in text.split(",") for row in expand(word, Setup())))
 

@@ -4,12 +4,13 @@ import statistics
 from collections.abc import Iterator
 from dataclasses import replace
 
-from .goals import LINES, MEMORY, MORE, Goal, Line
+from .goals import BREAKDOWNS, LINES, MEMORY, MORE, Goal, Line
 from .machine import Json
 from .plan import Row
 
 # In the summary, a system is its first letter, or else this.
 LETTERS = {"ceph-quick": "q", "first": "i", "limit": "L"}
+PHASES = ["before", "after", "copying"]
 
 
 def number(value: float) -> str:
@@ -22,6 +23,27 @@ def brief(value: float) -> str:
     if abs(value) >= 10_000:
         return f"{value / 1000:.3g}k"
     return f"{value:.0f}" if abs(value) >= 100 else f"{value:.3g}" if abs(value) >= 1 else f"{value:.2g}"
+
+
+def breakdown(shares: dict[str, float]) -> str:
+    return ", ".join(f"{name} {percent:.0f}" for name, percent in shares.items())
+
+
+def by_name(figures: Json) -> str:
+    """Tersely, with those that differ only in their phase together."""
+    phases: dict[str, dict[str, str]] = {}
+    for figure, value in figures.items():
+        if isinstance(value, dict) and figure != "by_minute":
+            text = ",".join(f"{name}:{percent}" for name, percent in value.items())
+        elif isinstance(value, int | float):
+            text = brief(value)
+        else:
+            continue
+        name, _, phase = figure.rpartition("_")
+        name, phase = (name, phase) if phase in PHASES else (figure, PHASES[0])
+        phases.setdefault(name, {})[phase] = text
+    joined = {name: "/".join(texts.get(phase, "") for phase in PHASES).rstrip("/") for name, texts in phases.items()}
+    return " ".join(f"{name}={text}" for name, text in joined.items())
 
 
 class Results:
@@ -57,6 +79,7 @@ class Results:
         for goal in line.goals:
             theirs = self.median(goal.other, replace(row, name=goal.row or row.name), line) if goal.other else 1
             applies = goal.tmpfs in (None, row.setup.tmpfs) and goal.gbit in (None, row.setup.gbit)
+            applies &= goal.quartered in (None, row.setup.quartered) and goal.capped in (None, row.setup.capped)
             if ours is not None and theirs and applies:
                 ratio = ours / theirs
                 yield goal, ratio, ratio >= goal.limit if line.better == MORE else ratio <= goal.limit
@@ -98,7 +121,29 @@ class Results:
             for run in self.runs
             if "void" in run
         ]
-        return "\n\n".join([as_markdown(table), *self.minute_tables(), *voids])
+        return "\n\n".join([as_markdown(table), *self.breakdown_tables(), *self.minute_tables(), *voids])
+
+    def breakdown_tables(self) -> Iterator[str]:
+        """Shares have no median that adds up, so each run has its own."""
+        for run in self.runs:
+            figures = run.get("figures", {})
+            lines = [
+                [title, *(breakdown(figures.get(f"{name}_{phase}", {})) for phase in PHASES)]
+                for name, title in BREAKDOWNS.items()
+                if any(f"{name}_{phase}" in figures for phase in PHASES)
+            ]
+            if lines:
+                head = [f"Run {run['run']} of {run['system']}'s `{run['row']}`, %", *map(str.title, PHASES)]
+                yield as_markdown([head, ["---"] * len(head), *lines])
+
+    def by_name(self) -> str:
+        """Every figure of every run, for where only the end of the output is kept."""
+        lines = [
+            f"{run['system']} {run['row']}, seed {run['run']}: "
+            + (f"VOID: {run['void']}" if "void" in run else by_name(run["figures"]))
+            for run in self.runs
+        ]
+        return "\n".join([f"Phases are {'/'.join(PHASES)}.", *lines, self.last_line()])
 
     def minute_tables(self) -> Iterator[str]:
         for run in self.runs:

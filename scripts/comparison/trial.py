@@ -134,6 +134,7 @@ class Trial:
         path = self.folder / file
         with open(path.with_suffix(".txt"), "w") as text, open(path.with_suffix(".err"), "w") as errors:
             argv = [
+                *machine.TETHER,
                 *self.cluster.hosts.enter(host),
                 self.options.bench,
                 "bench",
