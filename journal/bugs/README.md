@@ -734,5 +734,6 @@ Each bug that isn't fixed is among the [known issues](../../README.md#known-issu
 | [3081](3081-s3-conflicts-and-old-signatures.md) | a prune gives up a backup that succeeds, and a slow S3 request is repeated with an old signature | fixed |
 | [3082](3082-direct-reads-from-the-page-cache.md) | on ext4 with `data=journal`, `check` exits 0 over a rotten copy | fixed |
 | [3083](3083-clone-is-billed-to-nobody.md) | data that only clones keep is in nobody's bill | fixed |
+| [3140](3140-busiest-disks-starve.md) | a gateway that is short of CPU starves its busiest disks until their requests fail | fixed |
 
 <!-- End of the list. -->

@@ -18,7 +18,7 @@ from typing import Any, TypeVar
 Item = TypeVar("Item")
 START = now()
 RACKS = 15
-NODE_FLAGS = ("--cache-size", "32M", "--gateway-threads", "1", "--repair-after", "30s")
+NODE_FLAGS = ("--gateway-threads", "1", "--repair-after", "30s")
 
 
 class SetupError(Exception):
@@ -55,6 +55,7 @@ class Fleet:
     def __init__(self, kelpie: str, folder: Path, cores: list[int]) -> None:
         self.kelpie, self.folder, self.secret = kelpie, folder, folder / "secret"
         self.size, self.cores = 0, ",".join(map(str, cores))
+        self.cache_size = "32M"
         self.processes: dict[int, subprocess.Popen[bytes]] = {}
         self.secret.touch(0o600)
         self.secret.write_bytes(subprocess.check_output([kelpie, "secret"]))
@@ -82,6 +83,7 @@ class Fleet:
         options = {
             "name": name,
             "host": name,
+            "cache-size": self.cache_size,
             "rack": f"r{node % RACKS}",
             "data": self.folder / name,
             "run-dir": self.folder / f"run{node}",

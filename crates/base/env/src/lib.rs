@@ -32,7 +32,9 @@ pub use racing::{Race, Timeout, race};
 pub use reread::{READ_PATIENCE, Witness};
 pub use run_dir::{MARKER_SIZE_MAX, Marker, RunDir};
 pub use runtime::{Elapsed, Instant, Rt, Runtime, Signal, Task};
-pub use steps::{YieldBudget, contended_steps, poll_again_later, schedule_steps, yield_now};
+pub use steps::{
+    YieldBudget, contended_steps, poll_again_later, schedule_steps, yield_before_starting, yield_now,
+};
 pub use threads::{Files, Mailbox, Remote, Role, Thread, Threads};
 pub use waits::{Breakdown, Labelled, Timed, Wait};
 

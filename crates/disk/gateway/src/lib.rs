@@ -16,6 +16,7 @@ mod diff;
 mod dirty;
 mod disk;
 mod events;
+mod fairness;
 mod handle;
 mod image;
 mod inode_cache;
@@ -80,6 +81,7 @@ pub struct Gateway {
     /// Paces the written blocks that checkpoints put in the cache.
     cache_fill: Pacer,
     budget: Arc<budget::Budget>,
+    load: fairness::ThreadLoad,
     events: events::Events,
     slow_requests: slow::SlowRequests,
     staging: StagingPolicy,
@@ -115,6 +117,7 @@ impl Gateway {
             cache: Rc::new(cache::Cache::new(common.blocks.clone(), inodes)),
             cache_fill: Pacer::new(peers.rt().clone(), Duration::ZERO),
             budget: common.budget.clone(),
+            load: fairness::ThreadLoad::default(),
             events: events::Events::new(peers.rt().clone()),
             slow_requests: slow::SlowRequests::new(peers.clone(), common.slow_request),
             staging: common.staging,

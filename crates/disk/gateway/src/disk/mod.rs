@@ -73,6 +73,7 @@ pub(crate) use write::Data;
 use write::Writes;
 
 use crate::Gateway;
+use crate::fairness::DiskQueue;
 use crate::order::Order;
 
 const RETRY: Duration = Duration::from_millis(50);
@@ -92,6 +93,7 @@ pub(crate) struct Disk {
     changed: Signal,
     pub reconnection_asked: Signal,
     order: Order,
+    queue: DiskQueue,
     writes: Writes,
     /// Clients that this node has the log for, and is yet to admit.
     arriving: Cell<usize>,
@@ -109,6 +111,7 @@ impl Drop for Disk {
 impl Disk {
     pub fn new(gateway: Rc<Gateway>, id: DiskId) -> Rc<Self> {
         Rc::new(Self {
+            queue: DiskQueue::new(&gateway.load),
             gateway,
             id,
             session: RefCell::default(),

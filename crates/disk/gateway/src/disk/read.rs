@@ -62,6 +62,8 @@ impl Client {
     }
 
     pub async fn read(&self, blocks: Range<u64>, asker: Asker) -> Result<Vec<Bytes>, IoError> {
+        let request = self.disk.queue.enter();
+        request.until_started().await;
         let _counted = self.reads.begin_read().await;
         let reader = (asker == Asker::Connection).then_some(self);
         loop {

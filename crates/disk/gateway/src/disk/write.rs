@@ -263,6 +263,9 @@ impl Client {
         }
         let _writing = Writing::begin(&self.disk);
         let offered = offer_head(&turn, &bytes, &data);
+        // Before any wait for earlier writes, or each of a chain on one block would go to the back of the line.
+        let request = self.disk.queue.enter();
+        request.until_started().await;
         let (session, last, appended) = self.append(turn, &bytes, &data, offered.as_deref()).await?;
         serials.set(Some(appended.serials.clone()));
         let _awaited = Awaited::begin(self, appended);
