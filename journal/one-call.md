@@ -10,6 +10,7 @@ Nine files in four crates judged who was late, and about 45 places outside `peer
 - **`Peers::call(node, request)`** goes by the policy that `policy!` declares for the request's type. A caller with a deadline of its own writes `request.with(policy)`. The holder's and the log's policies are each one table, `policies.rs`.
 - **`peers/timing/`** has every estimate, as private fields of one struct: latency, congestion, backlogs, holders' stores, probation, the hedges' budget and keepers' drives. The three rules for when to hedge are one `match`.
 - **Slack is private.** Callers give the time that suits a quick cluster, and say what it is for: `timeout`, `deadline`, `pause`, `hedge_after`.
+- **One `Batcher`,** in `peers`, gathers appends, confirmations, staged copies and lightly used disks' write-back. They differ only in a `Batching`: by load, by turn or by time. This step came last, since it shifts schedules. Write-back's 200 ms now run from the first change for each holder, and not from the first for any, and a message that is full goes at once. It wasn't timed.
 
 | Option for a policy | Verdict |
 |---|---|
@@ -28,4 +29,5 @@ Printing every message that the trace hashes then showed it at once. An `Ask` in
 
 - The membership keeps its own calls and adds its own slack, from the same `Congestion`, since it runs before there are `Peers`.
 - The estimates were moved, and not merged. Latency, backlogs and stores each still remember a stall for their own time.
+- Reads still gather by themselves, since which holder a read goes to depends on the messages that it could join.
 - There are still three loops that hedge, since they wait for different things: a quorum for each record, the first answer, and three copies of five.

@@ -6,11 +6,10 @@ use std::rc::{Rc, Weak};
 use std::time::Duration;
 
 use futures::FutureExt;
-use kelpie_peers::{Call, Once, Peers, Reliable};
+use kelpie_peers::{Batched, Batcher, Batching, Call, Once, Peers, Reliable};
 use kelpie_types::{NodeId, Position};
 use smallvec::SmallVec;
 
-use crate::batcher::{Batched, Batcher};
 use crate::messages::{Append, Errand, LogRecords};
 use crate::roster::Seat;
 use crate::writer::{Question, Shared};
@@ -38,7 +37,8 @@ pub(crate) struct Appender {
 
 impl Appender {
     pub fn start(peers: &Peers) -> Self {
-        let [small, large] = [SMALL_MESSAGE_BYTES, MESSAGE_BYTES].map(|bytes| Batcher::start(peers, bytes));
+        let [small, large] = [SMALL_MESSAGE_BYTES, MESSAGE_BYTES]
+            .map(|bytes| Batcher::start(peers.rt(), peers.clone(), Batching::by_load(bytes)));
         Self { peers: peers.clone(), small, large }
     }
 
@@ -54,7 +54,10 @@ impl Appender {
 }
 
 impl Batched for Submission {
-    fn call(peers: &Peers, node: NodeId, batch: Vec<Self>) -> impl Future<Output = ()> + 'static {
+    type Key = NodeId;
+    type Sender = Peers;
+
+    fn send(peers: &Peers, node: NodeId, batch: Vec<Self>) -> impl Future<Output = ()> + 'static {
         append(peers, node, batch, Errand::Commit)
     }
 }

@@ -5,10 +5,9 @@ use std::rc::{Rc, Weak};
 
 use bytes::Bytes;
 use kelpie_env::Signal;
-use kelpie_peers::Peers;
+use kelpie_peers::{Batched, Batcher, Batching, Peers};
 use kelpie_types::NodeId;
 
-use crate::batcher::{Batched, Batcher};
 use crate::consent::Consent;
 use crate::messages::{Authority, Confirm};
 use crate::writer::{Question, Shared};
@@ -33,7 +32,10 @@ struct Entry {
 }
 
 impl Batched for Entry {
-    fn call(peers: &Peers, node: NodeId, batch: Vec<Self>) -> impl Future<Output = ()> + 'static {
+    type Key = NodeId;
+    type Sender = Peers;
+
+    fn send(peers: &Peers, node: NodeId, batch: Vec<Self>) -> impl Future<Output = ()> + 'static {
         let logs = batch.iter().map(|entry| entry.authority).collect();
         let consents = batch.iter().filter_map(|entry| entry.consent.clone()).collect();
         let confirm = Confirm { logs, direct: false, padding: Bytes::new(), consents };
@@ -52,7 +54,7 @@ impl Batched for Entry {
 
 impl Confirmer {
     pub fn start(peers: &Peers) -> Rc<Self> {
-        let batcher = Batcher::start(peers, BATCH_MAX);
+        let batcher = Batcher::start(peers.rt(), peers.clone(), Batching::by_load(BATCH_MAX));
         let confirmer = Rc::new(Self { batcher, queue: RefCell::default(), queued: Signal::default() });
         peers.rt().spawn(confirmer.clone().run());
         confirmer

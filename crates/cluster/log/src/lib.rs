@@ -6,7 +6,6 @@
 pub mod ancestry;
 mod answers;
 mod appender;
-mod batcher;
 mod claim;
 mod confirmer;
 mod consent;

@@ -7,6 +7,7 @@
 //! Where only the link between two nodes is broken, their calls find a way round it (`detours`).
 
 mod admission;
+mod batcher;
 mod batches;
 mod by_disk;
 mod calls;
@@ -30,6 +31,7 @@ use std::rc::Rc;
 use std::sync::Arc;
 
 use admission::Admission;
+pub use batcher::{Batched, Batcher, Batching};
 pub use calls::CallError;
 use detours::Detours;
 pub use egress::{Egress, Permit, Transfer};

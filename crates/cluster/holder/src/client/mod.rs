@@ -21,7 +21,7 @@ use std::rc::Rc;
 pub use check::{Fault, Inspection, Inspections};
 use futures::{StreamExt, stream};
 use kelpie_epoch::State;
-use kelpie_peers::Peers;
+use kelpie_peers::{Batcher, Batching, Peers};
 use kelpie_types::{NodeId, ObjectId, Position, codec};
 pub use last_copies::{Needs, StagedWrite};
 pub use loss::{Loss, Needed, Remains, Unsure};
@@ -41,18 +41,22 @@ pub struct Objects {
     peers: Peers,
     reader: Rc<Reader>,
     hedged_stagings: Rc<Cell<u64>>,
-    outbox: Rc<stage::Outbox>,
-    gathered: Rc<together::Gathered>,
+    outbox: Rc<Batcher<stage::StagedCopy>>,
+    gathered: Rc<Batcher<together::Part>>,
 }
 
 impl Objects {
     pub fn new(peers: Peers) -> Self {
         Self {
             reader: Reader::new(peers.clone()),
-            peers,
             hedged_stagings: Rc::default(),
-            outbox: Rc::default(),
-            gathered: Rc::default(),
+            outbox: Batcher::start(
+                peers.rt(),
+                peers.clone(),
+                Batching::by_turn(peers.rt().bounds().batch_bytes),
+            ),
+            gathered: together::PacedSender::start(&peers),
+            peers,
         }
     }
 

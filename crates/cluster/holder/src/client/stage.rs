@@ -2,15 +2,13 @@
 //!
 //! Any three of an object's holders and their first stand-ins will do, so a late one costs a few milliseconds.
 
-use std::cell::RefCell;
-use std::collections::BTreeMap;
 use std::rc::Rc;
 use std::time::Duration;
 
 use kelpie_env::sabotage::{Rule, broken};
 use kelpie_env::{Instant, Lane};
 use kelpie_epoch::Nodes;
-use kelpie_peers::{Permit, Stores};
+use kelpie_peers::{Batched, Peers, Permit, Stores};
 use kelpie_types::{BLOCK_SIZE, COPIES, NodeId};
 
 use super::{Objects, Staging};
@@ -23,9 +21,6 @@ const SILENCE_MAX: Duration = Duration::from_millis(60);
 const LATENESS_MAX: Duration = Duration::from_millis(250);
 /// How long the nodes that were asked are waited for, once there is nobody else to ask.
 const LAST_WAIT: Duration = Duration::from_millis(250);
-
-/// The copies that are about to be sent, by their lane, their node and the epoch that chose it.
-pub(super) type Outbox = RefCell<BTreeMap<(Lane, NodeId, u64), Vec<Rc<Staging>>>>;
 
 impl Objects {
     /// Stores a staged object on three hosts, and says whether that worked.
@@ -45,7 +40,7 @@ impl Objects {
             for node in untried.by_ref().take(needed.saturating_sub(staging.copies() + awaited.len())) {
                 staging.note_sent(node, nodes.iter().skip(COPIES).any(|&other| other == node));
                 awaited.push((node, rt.now()));
-                self.enqueue(permit.lane(), node, view.number, staging.clone());
+                self.outbox.submit((permit.lane(), node, view.number), StagedCopy(staging.clone()), bytes);
             }
             let has_stand_in = untried.len() > 0;
             let hedge_at = |sent_at: Instant| {
@@ -97,39 +92,34 @@ impl Objects {
         nodes.sort_by_key(|&node| self.is_late(node));
         nodes
     }
+}
 
-    /// A call costs as much as tens of kilobytes do, so the writes of one turn of the event loop share them.
-    fn enqueue(&self, lane: Lane, node: NodeId, epoch: u64, staging: Rc<Staging>) {
-        let mut outbox = self.outbox.borrow_mut();
-        if outbox.is_empty() {
-            let this = self.clone();
-            self.peers.rt().spawn(async move { this.send_outbox() });
-        }
-        outbox.entry((lane, node, epoch)).or_default().push(staging);
-    }
+/// A call costs as much as tens of kilobytes do, so the writes of one turn of the event loop share them.
+pub(super) struct StagedCopy(Rc<Staging>);
 
-    fn send_outbox(&self) {
-        for ((lane, node, epoch), stagings) in self.outbox.take() {
-            for batch in self.peers.batches(&stagings, |staging| staging.blocks() * BLOCK_SIZE) {
-                self.send_batch(lane, node, epoch, batch.to_vec());
-            }
-        }
-    }
+impl Batched for StagedCopy {
+    /// With the epoch that chose the node.
+    type Key = (Lane, NodeId, u64);
+    type Sender = Peers;
 
     /// The call outlives the writes that stop waiting for it. So a holder that was only a little late
     /// still gets its copies, and write-back needn't send it the bytes again.
-    fn send_batch(&self, lane: Lane, node: NodeId, epoch: u64, batch: Vec<Rc<Staging>>) {
-        let (stores, sent_at) = (self.peers.stores(), self.peers.rt().now());
-        let changes = batch.iter().map(|staging| staging.change.clone()).collect();
-        let call = self.peers.call(node, Stage { epoch, lane, changes });
-        self.peers.rt().spawn(async move {
+    fn send(
+        peers: &Peers,
+        (lane, node, epoch): Self::Key,
+        batch: Vec<Self>,
+    ) -> impl Future<Output = ()> + 'static {
+        let (stores, sent_at) = (peers.stores(), peers.rt().now());
+        let changes = batch.iter().map(|Self(staging)| staging.change.clone()).collect();
+        let call = peers.call(node, Stage { epoch, lane, changes });
+        async move {
             let reply = call.await;
             match reply {
                 Ok(Ok(())) => stores.note_stored(node, sent_at),
                 Ok(Err(_)) => {}
                 Err(_) => stores.suspect(node),
             }
-            batch.iter().for_each(|staging| staging.note_answer(node, reply == Ok(Ok(()))));
-        });
+            batch.iter().for_each(|Self(staging)| staging.note_answer(node, reply == Ok(Ok(()))));
+        }
     }
 }

@@ -3,14 +3,12 @@
 //! This is only a first try, which knows nothing of late holders. What it doesn't store is sent as usual, by each
 //! disk for itself, so a change that a holder refuses holds up no other disk's.
 
-use std::cell::RefCell;
-use std::collections::BTreeMap;
 use std::pin::pin;
 use std::rc::Rc;
 use std::time::Duration;
 
 use kelpie_env::Pacer;
-use kelpie_peers::{Call, Transfer, Untimed};
+use kelpie_peers::{Batched, Batcher, Batching, Call, Peers, Transfer, Untimed};
 use kelpie_store::Space;
 use kelpie_types::{Change, NodeId};
 use tokio::sync::oneshot;
@@ -19,14 +17,12 @@ use super::Objects;
 use super::write_back::{PATIENCE, SILENCE};
 use crate::messages::Merge;
 
-/// From the first disk's changes until all are sent: time enough for the others to have been folded.
+/// From the first disk's changes for a holder until all are sent: time enough for the others to have been folded.
 const GATHERING: Duration = Duration::from_millis(200);
 const BYTES_PER_SECOND: u64 = 128 << 20;
 const BURST: Duration = Duration::from_millis(2);
 
-/// By holder, and the epoch that chose it. Each disk has one checkpoint at a time, which bounds it.
-pub(super) type Gathered = RefCell<BTreeMap<(NodeId, u64), Vec<Part>>>;
-
+/// Each disk has one checkpoint at a time, which bounds how many there are.
 pub(super) struct Part {
     change: Rc<Change>,
     stored: oneshot::Sender<()>,
@@ -35,31 +31,46 @@ pub(super) struct Part {
 impl Objects {
     /// The receiver hears if `node` has stored the change.
     pub(super) fn gather(&self, node: NodeId, epoch: u64, change: Rc<Change>) -> oneshot::Receiver<()> {
-        let (mut gathered, (stored, outcome)) = (self.gathered.borrow_mut(), oneshot::channel());
-        if gathered.is_empty() {
-            self.peers.rt().spawn(self.clone().send_gathered());
-        }
-        gathered.entry((node, epoch)).or_default().push(Part { change, stored });
+        let (weight, (stored, outcome)) = (change.weight(), oneshot::channel());
+        self.gathered.submit((node, epoch), Part { change, stored }, weight);
         outcome
     }
+}
 
-    async fn send_gathered(self) {
-        let rt = self.peers.rt();
-        rt.sleep(GATHERING).await;
-        let pacer = Pacer::new(rt.clone(), BURST);
-        for ((node, epoch), mut parts) in self.gathered.take() {
-            parts.retain(|part| !part.stored.is_closed());
-            let batches = self.peers.batches(&parts, |part| part.change.weight());
-            for count in batches.iter().map(|batch| batch.len()).collect::<Vec<_>>() {
-                let batch: Vec<_> = parts.drain(..count).collect();
-                let weight: usize = batch.iter().map(|part| part.change.weight()).sum();
-                rt.spawn(self.clone().send_parts(node, epoch, batch, weight));
-                pacer.pay(weight as u64, BYTES_PER_SECOND).await;
-            }
-        }
+impl Batched for Part {
+    /// With the epoch that chose the holder.
+    type Key = (NodeId, u64);
+    type Sender = Rc<PacedSender>;
+
+    fn send(
+        sender: &Self::Sender,
+        (node, epoch): Self::Key,
+        parts: Vec<Self>,
+    ) -> impl Future<Output = ()> + 'static {
+        sender.clone().send(node, epoch, parts)
+    }
+}
+
+/// All holders' messages fall due together, and would fill the link.
+pub(super) struct PacedSender {
+    peers: Peers,
+    pacer: Pacer,
+}
+
+impl PacedSender {
+    pub fn start(peers: &Peers) -> Rc<Batcher<Part>> {
+        let rt = peers.rt();
+        let sender = Rc::new(Self { peers: peers.clone(), pacer: Pacer::new(rt.clone(), BURST) });
+        Batcher::start(rt, sender, Batching::by_time(rt.bounds().batch_bytes, GATHERING))
     }
 
-    async fn send_parts(self, node: NodeId, epoch: u64, parts: Vec<Part>, weight: usize) {
+    async fn send(self: Rc<Self>, node: NodeId, epoch: u64, mut parts: Vec<Part>) {
+        parts.retain(|part| !part.stored.is_closed());
+        if parts.is_empty() {
+            return;
+        }
+        let weight: usize = parts.iter().map(|part| part.change.weight()).sum();
+        self.pacer.pay(weight as u64, BYTES_PER_SECOND).await;
         // The message takes the turn of one of its disks, none of which has much to send.
         let disk = parts[0].change.object.disk;
         let room = self.peers.egress().admit(self.peers.rt(), Transfer::WriteBack, disk, weight).await;
