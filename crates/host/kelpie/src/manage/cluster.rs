@@ -167,18 +167,18 @@ async fn accept_loss(client: &Client, named: Vec<String>, yes: bool, output: Out
     } else if !stakes.risks_data() {
         lines.push("No disk is known to lose anything.".into());
     }
-    if !stakes.last_copies.is_empty() || !stakes.unexamined.is_empty() {
-        lines.push(
-            "A guest that is still running may read lost blocks from its node's cache, which this command empties. Copy \
-             what you can from within such guests first."
-                .into(),
-        );
-    }
     let shown = LossPreview { epoch: status.epoch, lost: lost.iter().cloned().collect() };
     let is_confirmed = yes && (!is_bare || was_previewed(client, &shown).await?);
     let report =
         stakes::report(&stakes, json!({"done": is_confirmed, "lost": lost, "stranded": status.stranded}));
     if !is_confirmed {
+        if !stakes.last_copies.is_empty() || !stakes.unexamined.is_empty() {
+            lines.push(
+                "A guest that is still running may read lost blocks from its node's cache, which `--yes` empties. Copy \
+                 what you can from within such guests first."
+                    .into(),
+            );
+        }
         output.show(&report, |_| lines.join("\n"))?;
         // A refusal is no preview, or a script that repeats the command would confirm what nobody has read.
         let why = if yes {

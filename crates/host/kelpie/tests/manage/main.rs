@@ -388,6 +388,17 @@ fn loss_is_accepted_only_with_yes_and_includes_silent_nodes() {
     );
 }
 
+/// Bug 2603.
+#[test]
+fn the_preview_of_a_loss_says_to_copy_from_running_guests_first() {
+    let rig = Rig::new();
+    rig.node.state().status.nodes = vec![node("a", NodeState::Up, true), node("b", NodeState::Out, false)];
+    let preview = || String::from_utf8(rig.command("cluster accept-loss").output().unwrap().stdout).unwrap();
+    assert!(!preview().contains("cache"));
+    rig.node.state().stakes.last_copies = vec![kelpie_node_api::DiskRef { name: Some("vm".into()), id: 259 }];
+    assert!(preview().contains("Copy what you can from within such guests first"), "{}", preview());
+}
+
 /// Bug 2427.
 #[test]
 fn a_cluster_that_is_only_being_repaired_has_no_loss_to_accept() {
