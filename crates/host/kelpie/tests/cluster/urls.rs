@@ -1,8 +1,7 @@
 //! `kelpie disk url`, with the tools that reconnect by themselves.
 
-use std::io::Write;
-use std::net::Shutdown;
-use std::os::fd::OwnedFd;
+use std::io::{self, Write};
+use std::net::{Shutdown, TcpStream};
 use std::os::unix::net::{UnixListener, UnixStream};
 use std::path::Path;
 use std::sync::mpsc;
@@ -220,37 +219,55 @@ fn a_write_that_a_proxy_holds_never_lands_on_the_tools_later_one() {
     assert!(found == [9; BLOCK], "a dead client's write landed on a later one");
 }
 
-/// Each queue is more than the node and the sockets take in, so it hides the end of its stream.
+/// Sends writes of sevens and trims, and takes no replies.
+fn send_queue(mut stream: &TcpStream, queue: &[(Command, usize, usize)]) -> io::Result<()> {
+    queue.iter().zip(0..).try_for_each(|(&(command, offset, length), cookie)| {
+        let header = Request { flags: 0, command, cookie, offset: offset as u64, length: length as u32 };
+        stream.write_all(&header.encode())?;
+        stream.write_all(&vec![7; if command == Command::Write { length } else { 0 }])
+    })
+}
+
+/// Each queue is more than the node and the sockets take in, so it hides the end of its stream. It changes the target
+/// just behind what can run at once, and again at its end.
 #[test]
 fn a_queue_that_a_tool_deserts_in_a_stall_never_lands_on_what_it_writes_after_reconnecting() {
     const TARGET: usize = 8 * MIB;
     let mut cluster = Cluster::start(3);
     cluster.run("disk create vm --size 64M");
     let export = cluster.export(0, "vm");
-    let small = |middle| {
-        [vec![(Command::Write, 0, BLOCK); 256], vec![middle], vec![(Command::Write, 0, BLOCK); 12_000]]
-    };
-    for queue in [
-        small((Command::Write, TARGET, BLOCK)).concat(),
-        small((Command::Trim, TARGET, BLOCK)).concat(),
-        (1..48).map(|nth| (Command::Write, nth * MIB, MIB)).collect(),
-        vec![(Command::Write, MIB, 32 * MIB)],
-    ] {
-        let mut old = cluster.connect(0, &export);
+    let filler = |count| vec![(Command::Write, 0, BLOCK); count];
+    let small =
+        |change| [filler(256), vec![(change, TARGET, BLOCK)], filler(4000), vec![(change, TARGET, BLOCK)]];
+    let queues = [
+        small(Command::Write).concat(),
+        small(Command::Trim).concat(),
+        (1..48).chain([8]).map(|nth| (Command::Write, nth * MIB, MIB)).collect(),
+        vec![(Command::Write, MIB, 32 * MIB); 2],
+    ];
+    for (queue, has_proxy) in queues.iter().flat_map(|queue| [(queue, false), (queue, true)]) {
+        let mut old = TcpStream::connect(cluster.flag(0, "nbd")).unwrap();
+        kelpie_nbd_wire::client::open(&mut old, &export).unwrap();
         cluster.freeze(&[1, 2]);
-        old.stream.set_write_timeout(Some(std::time::Duration::from_millis(300))).unwrap();
-        let mut stream = &old.stream;
-        let _ = queue.iter().zip(0..).try_for_each(|(&(command, offset, length), cookie)| {
-            let header = Request { flags: 0, command, cookie, offset: offset as u64, length: length as u32 };
-            stream.write_all(&header.encode())?;
-            stream.write_all(&vec![7; if command == Command::Write { length } else { 0 }])
-        });
-        // The kernel sends the rest, with the news of the close behind it.
-        drop(std::mem::replace(&mut old.stream, OwnedFd::from(UnixStream::pair().unwrap().0).into()));
+        let (stall, queue) = (std::time::Duration::from_millis(300), queue.clone());
+        let proxy = if has_proxy {
+            // It delivers all that the tool gave it, and only then passes the close on.
+            let mut replies = old.try_clone().unwrap();
+            thread::spawn(move || send_queue(&old, &queue).and_then(|()| old.shutdown(Shutdown::Write)));
+            thread::sleep(stall);
+            Some(thread::spawn(move || io::copy(&mut replies, &mut io::sink())))
+        } else {
+            // The kernel sends the rest, with the news of the close behind it.
+            old.set_write_timeout(Some(stall)).unwrap();
+            let _ = send_queue(&old, &queue);
+            drop(old);
+            None
+        };
         cluster.thaw(&[1, 2]);
 
         let mut new = eventually("the old connection to end", || cluster.try_connect(0, &export));
         new.write(TARGET, &[9; BLOCK]).unwrap();
+        proxy.into_iter().for_each(|proxy| _ = proxy.join().unwrap().unwrap());
         cluster.await_checkpoints();
         assert!(
             new.read(TARGET, BLOCK).unwrap() == [9; BLOCK],
