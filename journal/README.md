@@ -75,6 +75,7 @@ Each has the problem, the options and their figures, what was chosen, and what w
 | [declared-machines](declared-machines.md) | `--machine`, where it is kept, and keying a stamp to its socket |
 | [vm-sockets](vm-sockets.md) | a socket for each VM, and who may come back through it |
 | [arrivals-and-restores](arrivals-and-restores.md) | knowing what a migrating or restored domain had |
+| [restores-and-second-parts](restores-and-second-parts.md) | refusing a restore or a migration that no stamp covers |
 | [libvirt-hook](libvirt-hook.md) | naming disks in a domain, and telling an arrival from a second start |
 | [request-time](request-time.md) | one rule for when a request may fail |
 | [nbd-memory](nbd-memory.md), [nbd-backlog](nbd-backlog.md), [queued-requests](queued-requests.md), [deep-queues](deep-queues.md), [vhost-restart](vhost-restart.md) | the front ends |

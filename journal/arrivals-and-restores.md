@@ -19,13 +19,15 @@ Its manual of hooks and the calls' places in its source were read. Each row was 
 | Option | |
 |---|---|
 | Put the parts' tokens in the live metadata | Only thought about. VMs of 0.2.0 and hot-plugged disks would have none, and an offline migration would carry them. |
-| Match a part by its socket's path and owner | Kept for nodes of 0.2.0. It can't tell a replaced VM, and no log knows of snapshots. |
+| Match a part by its socket's path and owner | Kept for nodes of 0.2.0, until 0.4.0. It can't tell a replaced VM, and no log knows of snapshots. |
 | **Ask the source's node, which asks its libvirt** | Built. The answer is both the source's consent and the ids. The node that a name points to is asked first, and then all. |
 
 The call stores nothing, so it goes to any node whose release has it, before `cluster upgrade` too. A VM that began under bc661c56, with both protocols and a snapshot, migrated seven times through an upgrade: with the new hook at either end, the new node at either end, both, and format 11.
 Nodes without root also migrated a domain, and one that has only a snapshot. That was with no polkit, whose default lets any user look.
 
 ## A restore
+
+Release 0.4.0 [deleted the record](restores-and-second-parts.md), and took the first option for all but a PC over vhost-user.
 
 | Option | |
 |---|---|

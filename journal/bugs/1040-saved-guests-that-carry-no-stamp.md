@@ -4,7 +4,7 @@ Status: partly fixed.
 
 Harm: data.
 
-Known issue: Without libvirt's hook at its save and its restore, a saved VM is served over newer or different data if it uses NBD, and so is a suspended vhost-user VM that isn't a PC or is restored with another disk. Use the hook, and restore where the VM was saved or copy its record, or discard a saved state before anything else uses its disk.
+Known issue: A guest's old memory that is restored by hand, where no server can see it, runs over newer or different data: by a QEMU with no hook if it uses NBD, or was suspended and is `--machine other` or has a disk at a new path; by a guest that wakes from hibernation; or under libvirt on a false `unchanged`. So does a PC that a relay of 0.3.0 saved while it was suspended, if that took it for no PC or its disk is exchanged by hand. Use libvirt's hook and vhost-user, or discard saved memory before anything else uses its disk.
 
 ## How it showed
 
@@ -22,17 +22,27 @@ Each case has a twin that must be served, and that looks the same from our side.
 
 ## Fix
 
-All that is true of what a back end sees. A review pointed out that libvirt tells its hook of a restore, and that the hook ignored it.
+A review pointed out that libvirt tells its hook of a restore, and that the hook ignored it. In 0.3.0 the hook [recorded each save](../arrivals-and-restores.md#a-restore), which left [bug 1995](1995-older-image-passes.md).
+Since 0.4.0 it [refuses every restore that no stamp covers](../restores-and-second-parts.md), and a stamp is keyed to its socket's path. A guest whose machine isn't declared can't be saved at all.
 
-Now each run of a domain has a random id in its XML, which a saved image keeps. At a save, the hook records that id and each disk's id and version. A restore reserves the disks and compares. With no record it is refused, unless the relays will check every disk. [The options](../arrivals-and-restores.md#a-restore) are on another page.
+libvirt 9.0 refuses an internal snapshot that leaves a writable disk out, and can't revert to an external one; both were tried. For later releases, a QEMU that is to load memory with no `restore` or `migrate` before it is checked in the same way. That was tested only by hiding the call.
 
-libvirt 9.0 refuses an internal snapshot that leaves a writable disk out, and can't revert to an external one; both were tried. For later releases, a QEMU that is to load memory with no `restore` or `migrate` before it is refused if it writes an NBD disk. That was tested only by hiding the call.
+The table's last row was shown under libvirt too: a suspended PC was restored on another disk of the same name, and wrote it. So a run's element has a mark of each disk's place and id, which follows the guest through migrations and restores.
 
-The cost is that an NBD domain which was saved under 0.2.0, or in a long outage, must be booted. Under libvirt, [bug 1995](1995-older-image-passes.md) is left.
+## What is left, and why
 
-The table's last row was then shown under libvirt too: a suspended PC was restored with no record, on another disk of the same name, and wrote it. So a run's element also has a hash of each disk's place and id, which follows the guest through migrations and restores.
-The cost is that a disk which was plugged in later needs the record, or an edit that the refusal names. A guest that was saved under 0.2.0 has no such hashes, and is like one with no hook.
+| Memory that is restored | Must be served, and looks the same |
+|---|---|
+| Over NBD, with no hook | A boot. Both open one connection and may send the same requests, and QEMU saves nothing of the server's. Every read is still right: the guest itself writes the old bytes. |
+| With no hook, of a `--machine other` guest that was suspended or had unloaded its driver | A disk that is plugged into a running guest. |
+| Of a suspended PC that is given another disk at another path, with no hook or with no marks in its XML | The same. |
+| By a guest that wakes from hibernation, over either protocol and under libvirt too | A boot, which to QEMU it is. |
+| Under libvirt, after `unchanged` was put in its XML although a disk had changed since the save | The same edit, made truly. |
+| Of a PC that a relay of 0.3.0 saved while it was suspended, if that relay took it for no PC, as in a container when it has no display | A plugged disk again: it has no stamp. |
+| Of a PC that such a relay saved while it was suspended, with no hook, and with another disk at the same path | The same: that stamp names no path. |
+
+A relay keeps its release until its VM stops or migrates, which ends the last two. Hibernation wasn't tried.
 
 ## Tests
 
-The first three tests in `libvirt/saves.rs` fail without the fix, and so does `a_suspended_guest_is_not_restored_on_another_disk_of_the_same_name`. `a_suspended_guest_that_is_no_pc_is_refused_once_another_has_written` is expected to fail.
+`libvirt/saves.rs` and `vhost/saves.rs`. `a_suspended_guest_that_is_no_pc_is_refused_once_another_has_written` is expected to fail.

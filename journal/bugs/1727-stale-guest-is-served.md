@@ -4,7 +4,7 @@ Status: partly fixed.
 
 Harm: data.
 
-Known issue: Over NBD, a migration's destination isn't told if its source is resumed by hand and writes, nor a VM over TCP, or at a node in a container, if a tool writes by its export, and its guest may undo those writes. Use vhost-user, or end the source's QEMU as libvirt does.
+Known issue: A VM over NBD isn't told if a tool uses its own way in while it is disconnected, and its guest may undo the tool's writes. That takes the secret name of a part with no socket, or of one that 0.3.0 attached, or else the VM's own socket at a node in a container. Give tools only URLs.
 
 ## How it showed
 
@@ -16,11 +16,25 @@ A relay checked the disk's last writer only for a guest that had arrived from el
 
 ## Fix
 
-A relay now checks every guest that it has served. And while a process that the node has cut off from a socket is still running, no other client is let in by that export, over either protocol. So the guest isn't made stale in the first place. A client over TCP has no process to know it by, nor has any client of a node with a PID namespace of its own. A tool on the VM's host that has its export's name sends just what its reconnecting QEMU would, from the same address, so that name is the only guard.
+A relay now checks every guest that it has served. And while a process that the node has cut off from a socket is still running, no other client is let in by that export, over either protocol. So the guest isn't made stale in the first place.
 
-The resumed source can't be fixed in the node. Take two runs. In one the source's guest flushes, writes, and then moves. In the other it moves, which QEMU marks only by a flush, and the source is resumed, writes and flushes. Each node gets the same requests in the same order, and the destination's next write must be served in the first and refused in the second.
-Refusing a destination that has read what its source then writes would refuse sound migrations, since its QEMU reads the disk as it starts. libvirt ends a source itself.
+**The resumed source** can't be told apart in the node. Take two runs. In one the source's guest flushes, writes, and then moves. In the other it moves, which QEMU marks only by a flush, and the source is resumed, writes and flushes. Each node gets the same requests in the same order, and the destination's next write must be served in the first and refused in the second.
+Refusing a destination that has read what its source then writes would refuse sound migrations, since its QEMU reads the disk as it starts.
+So since 0.4.0 such a guest gets no second part [without `--managed`](../restores-and-second-parts.md), the caller's word that it ends the source. A false word is listed as [bug 1801](1801-storage-copied-onto-itself.md).
+
+**The tool** came in by a name that `attach` printed although the VM used a socket. Since 0.4.0 a part has a socket or a name. The one that is printed for a socket opens nowhere else, and a part whose name is known gets no socket.
+
+## What is left, and why
+
+| The tool has | Why no node can tell |
+|---|---|
+| The name of a part with no socket | It sends just what the VM's reconnecting QEMU would, from the same address. That name is all that says who the VM is. |
+| The name that a node of 0.3.0 printed for a part with a socket | A running VM may be using that name, so it works until the part is detached. |
+| The VM's own NBD socket, at a node with a PID namespace of its own | The node can't see either process. |
+
+Ending NBD over TCP for VMs, and NBD sockets at nodes in containers, would close these. It was only thought about: it would strand every platform that has nothing else, to guard against handing a tool a VM's secret.
 
 ## Tests
 
-`a_guest_that_booted_here_is_refused_once_a_tool_has_written_its_disk` and `an_idle_qemu_keeps_its_disk_and_its_snapshot_after_its_nodes_restart` fail without the fix. The script no longer shows the tool's case, and still shows the other. `an_nbd_destination_is_refused_once_its_source_has_run_on_and_written` is expected to fail.
+`a_guest_that_booted_here_is_refused_once_a_tool_has_written_its_disk`, `an_idle_qemu_keeps_its_disk_and_its_snapshot_after_its_nodes_restart`, `a_part_has_a_socket_or_a_name_and_not_both` and `a_second_part_needs_a_stamp_or_the_callers_word` fail without their fixes.
+`a_vm_with_no_socket_is_refused_once_a_tool_has_written_by_its_name` is expected to fail.

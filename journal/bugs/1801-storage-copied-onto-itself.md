@@ -4,7 +4,7 @@ Status: partly fixed.
 
 Harm: data.
 
-Known issue: Without libvirt's hook, a migration that copies a Kelpie NBD disk's storage copies it onto itself, and undoes writes. Copy only local disks.
+Known issue: `disk migrate --managed` is the word that the source is ended before it can run again, and that no storage is copied. If it is false, an NBD guest's answered writes can be undone.
 
 ## How it showed
 
@@ -19,8 +19,11 @@ Both QEMUs had the same disk, so the source mirrored it onto itself. The first c
 The source asks its destination for each disk by its alias. The hook now gives every Kelpie NBD disk a random alias there, so libvirt fails before any write, and `--migrate-disks` still copies the others.
 An alias that the operator chose, or that a SCSI guest sees as the disk's id, must stay. Such a domain is refused any migration whose flags copy storage. [Other ways](../arrivals-and-restores.md#a-copy-of-storage) were weighed.
 
-Costs: the usual error is QEMU's own, which names no cause. With no libvirt there is no hook, and no node can tell. A mirror's write comes by the destination's QEMU, on the connection that the guest will use. A guest that has flushed, moved and written those older bytes itself sends the same requests in the same order, and must be served.
+The usual error is QEMU's own, which names no cause.
+
+With no libvirt there is no hook, and no node can tell. A mirror's write comes by the destination's QEMU, on the connection that the guest will use. A guest that has flushed, moved and written those older bytes itself sends the same requests in the same order, and must be served.
+So since 0.4.0 `disk migrate` gives no second part over NBD [without `--managed`](../restores-and-second-parts.md), which is the caller's word that it copies no storage.
 
 ## Tests
 
-`a_copy_of_storage_never_writes_to_a_kelpie_disk` fails without the fix. The script that first showed the bug no longer does. `a_copy_of_a_disk_onto_itself_undoes_no_write` is expected to fail.
+`a_copy_of_storage_never_writes_to_a_kelpie_disk` fails without the hook's fix, and `a_second_part_needs_a_stamp_or_the_callers_word` without the node's. `a_copy_of_a_disk_onto_itself_undoes_no_write` gives a false word, and is expected to fail.

@@ -1,10 +1,6 @@
 # Bug 1999: an NBD domain that was saved under 0.2.0 can't be restored
 
-Status: open.
-
-Harm: error.
-
-Known issue: libvirt's hook refuses to restore an NBD domain that was saved before its host's node and libvirtd were restarted into 0.3.0. Start such domains before upgrading, or boot them with `virsh start --force-boot`.
+Status: fixed.
 
 ## How it showed
 
@@ -16,8 +12,8 @@ It is the cost of [bug 1040](1040-saved-guests-that-carry-no-stamp.md)'s fix. 0.
 
 ## Fix
 
-None, since accepting such a save would let stale ones through too. The guide to upgrades has the step.
+Nothing upgrades from 0.2.0 any more, and 0.4.0 [keeps no records of saves](../restores-and-second-parts.md). Such a save is now like any other of an NBD domain: it is refused until an operator vouches for its disks, which 0.3.0 had no way to do.
 
 ## Tests
 
-`a_domain_that_was_saved_before_the_upgrade_is_restored` is an expected failure. CI has no binary of 0.2.0, so the save is made with a hook that ignores `started` and `stopped`, as that release's did.
+`an_nbd_domain_is_restored_only_on_a_word_that_is_good_for_one_state_of_its_disks`.

@@ -1,10 +1,6 @@
 # Bug 2488: a token's prefix doesn't confine the paths of its sockets
 
-Status: partly fixed.
-
-Harm: security.
-
-Known issue: A token with a prefix can attach its own disk at any free socket path that isn't called `NAME.kelpie`, and so have another customer's `attach` there refused. Name sockets that way, as libvirt's are, and never start a VM whose `attach` failed.
+Status: fixed.
 
 ## How it showed
 
@@ -19,19 +15,18 @@ A domain's paths are free while it is stopped, and at every node to which it mig
 A socket called `NAME.kelpie` asks for the disk `NAME`, so it is refused to a token whose prefix `NAME` lacks. That goes for an attach, a migration and a domain's arrival, and for snapshots. It covers every socket of libvirt's hook.
 A VM that is run by hand keeps its reservation, and so its path, while it is stopped.
 
-## What is left, and why
+A path such as `vm7/vda.sock` says nothing of whose it is: its rightful customer's first `attach` and a squatter's are the same request. Release 0.3.0 took both, and 0.4.0 takes neither.
+Every path now has one name that says whose it is: `NAME` for `NAME.kelpie`, or else its folder's within the socket directory, or else its own. That must begin with the token's prefix. The socket's node checks it, after following links.
 
-A path such as `vm7/vda.sock` that nobody has attached says nothing of whose it is. Its rightful customer's first `attach` and a squatter's are the same request to the same state, so a node must take both or neither.
-
-Taking neither, by requiring the prefix in the folder's or the file's name, was weighed and not built. Release 0.2.0 allows any name, and three scripts that an outside test wrote from its manual use such paths. Their users' VMs would stop starting at an upgrade.
-
-The squatter gets nothing of the other disk. The operator's refusal names the disk that is in the way, and `disk detach` frees the path.
+| Also weighed, and not built | |
+|---|---|
+| Allow only `NAME.kelpie` | It would make libvirt's hook take over domains that are managed by hand. |
+| Accept the prefix on either the file or its folder | A path would have two claimants. The prefix `vd` would own every customer's `vda.sock`. |
 
 ## Cost
 
-Such a token can't give its disk a socket that is named after a disk beyond its prefix.
+Such a token needs its prefix in any new path. A path that its disk has already stays, and `attach` can be repeated there.
 
 ## Tests
 
-`tenants::a_tenant_cannot_take_the_path_of_anothers_stopped_vm` failed without the fix. Its case of an arrival was added afterwards.
-`tenants::nor_one_that_names_no_disk_and_is_yet_to_be_attached` is expected to fail.
+`tenants::a_tenant_cannot_take_the_path_of_anothers_stopped_vm` failed without the first fix. `tenants::nor_one_that_names_no_disk_and_is_yet_to_be_attached` was the expected failure.

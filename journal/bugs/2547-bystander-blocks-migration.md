@@ -1,10 +1,6 @@
 # Bug 2547: a host that is stopped for its upgrade blocks migrations from a node of 0.2.0
 
-Status: open.
-
-Harm: error.
-
-Known issue: During the upgrade, `virsh migrate` from a node of 0.2.0 is refused while any node of 0.3.0 is stopped. Migrate between the restarts.
+Status: fixed.
 
 ## How it showed
 
@@ -19,6 +15,10 @@ An old source can't be asked, so all the others were, and any silent one was sus
 Not suspecting a node in maintenance, if the disks are reserved at an old node and the run began under 0.2.0. That was built, and ended the refusal.
 A review found that it lets a VM which was replaced during that maintenance have its disk back, as in [bug 1993](1993-migration-beside-an-old-node.md). Right data comes first, so it was taken out.
 
+## Fix
+
+Since 0.4.0 no node talks to one of 0.2.0, so every source can answer for itself, and a bystander's silence matters only if none does.
+
 ## Tests
 
-`a_host_in_maintenance_does_not_block_an_arrival_from_an_old_node` is expected to fail.
+`a_silent_host_is_taken_for_an_arrivals_source_only_if_the_disks_own_node_has_not_denied_it` takes the place of the expected failure, which needed a node of 0.2.0.

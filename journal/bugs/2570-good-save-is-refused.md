@@ -18,4 +18,4 @@ The hash covers only what QEMU wrote.
 
 ## Tests
 
-`a_snapshots_image_that_was_unreadable_at_a_save_is_refused_but_the_save_is_not` and `a_small_managed_save_is_restored_after_it_has_been_edited` fail without the fix. The script that first showed the bug now restores both.
+Release 0.4.0 [deleted the records of saves](../restores-and-second-parts.md), and with them this fix and its tests. Those of [bug 1995](1995-older-image-passes.md) cover what took their place.

@@ -1,10 +1,6 @@
 # Bug 2571: a save over a snapshot's memory file is taken for that snapshot
 
-Status: partly fixed.
-
-Harm: error.
-
-Known issue: A `virsh save` onto the memory file of a listed snapshot is refused at its restore, if the domain has a disk over NBD or isn't a PC. The error says how to let it through.
+Status: fixed.
 
 ## How it showed
 
@@ -16,10 +12,10 @@ At a save, the hook takes the file at each snapshot's path for an earlier image.
 
 ## Fix
 
-The refusal now says what is known, and names a way out that keeps the guest's memory.
+In 0.3.0 the refusal came to say what was known, and named a way out. The hook saw the same in both cases: one image of the run, at a snapshot's path, and no word of where the save went.
 
-It stays because the hook sees the same in both cases: one image of the run, at a snapshot's path, and no word of where the save went. The files' times would usually tell, but a copy changes them, and a wrong guess corrupts the disk. So a time only ever refuses an image. Undoing the fix for bug 1995 would too.
+Since 0.4.0 [no code looks at image files](../restores-and-second-parts.md). A PC with vhost-user disks is restored from any file. Any other domain needs an operator's word for every restore, so for this one nothing is gained but a true refusal.
 
 ## Tests
 
-`a_save_over_a_snapshots_image_is_restored_as_its_refusal_advises` takes the way out, and fails without the fix. `a_save_over_a_snapshots_image_is_restored_at_once` is expected to fail.
+Those of [bug 1995](1995-older-image-passes.md). Its own two went with the code.

@@ -16,4 +16,4 @@ A failed `start` forgets its changes. A step whose own outcome is unknown still 
 
 ## Tests
 
-`a_snapshots_image_that_was_unreadable_at_a_save_is_refused_but_the_save_is_not` checks the status, and that nothing stays reserved. Without the fixes it fails sooner, for [bug 2570](2570-good-save-is-refused.md). The script that first showed the bug no longer does.
+`an_nbd_domain_is_restored_only_on_a_word_that_is_good_for_one_state_of_its_disks` checks the status, and that nothing stays reserved. The script that first showed the bug no longer does.

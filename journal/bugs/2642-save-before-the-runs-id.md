@@ -1,10 +1,6 @@
 # Bug 2642: a save that follows a start at once can't be restored
 
-Status: partly fixed.
-
-Harm: error.
-
-Known issue: An NBD domain can't be restored if it was saved in the moment after its start, or if it was started or restored with no Kelpie disk, and root has run no `disk attach` for it on its host since. Boot it with `virsh start --force-boot`.
+Status: fixed.
 
 ## How it showed
 
@@ -37,9 +33,11 @@ Both were built, and both lost data in outside tests, so they were undone. This 
 | A run with no id is known by the hash of the domain's managed save | `virsh create` began a second run beside the first one's managed save, and ended in a plain save. The hook took the old file for that, and restored it over the second run's writes. |
 | The same, unless that file is older than the save | The old file passed once it was dated ahead, as by a clock that is set back. |
 
+## Fix
+
+Since 0.4.0 [a restore needs no id and no record](../restores-and-second-parts.md), and the rest of this page is history. A PC with vhost-user disks is restored however soon it was saved.
+An NBD domain needs an operator's word for every restore. That is more than it needed before in most cases, but its state is no longer lost in this one.
+
 ## Tests
 
-`a_domain_whose_only_disk_was_plugged_in_is_restored_from_its_last_save_and_on_its_data` fails without the fix.
-`a_run_with_no_id_is_restored_from_its_managed_save_but_from_no_other_image` and `a_plain_save_that_comes_before_the_runs_id_is_restored` are expected to fail.
-`an_earlier_runs_managed_save_is_refused_after_a_run_with_no_id_was_saved_elsewhere` failed under the first rule.
-The script that defeated the second rule no longer does.
+`a_save_that_comes_before_the_runs_id_is_restored`, over vhost-user. The two expected failures asked for an NBD domain to be restored with no word, which is now refused by design.

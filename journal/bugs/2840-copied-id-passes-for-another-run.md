@@ -19,4 +19,4 @@ The cost is that a running NBD domain's save can't be restored if that folder ha
 
 ## Tests
 
-`an_id_that_was_copied_from_an_earlier_run_lets_no_save_of_that_run_through` fails if a save records whatever id the XML has. Its first run is named by bug 2642's fix. Before that, it would have taken a run that had unplugged all of its Kelpie disks, which wasn't tried.
+Release 0.4.0 [deleted the records of saves](../restores-and-second-parts.md), and with them this fix and its tests. Those of [bug 1995](1995-older-image-passes.md) cover what took their place.

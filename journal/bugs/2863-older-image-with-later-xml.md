@@ -25,4 +25,4 @@ An outside test of the fix found a good save that is now refused: one made by `v
 
 ## Tests
 
-`libvirt::saves::an_earlier_runs_image_is_refused_with_the_xml_of_the_last_save` and `nobody_is_advised_to_edit_an_earlier_image_after_a_rename` fail without the fix.
+Release 0.4.0 [deleted the records of saves](../restores-and-second-parts.md), and with them this fix and its cost. `only_the_last_save_is_served_on_any_host_and_whatever_its_xml` gives an older image the last save's XML.

@@ -529,14 +529,14 @@ Each bug that isn't fixed is among the [known issues](../../README.md#known-issu
 | [1990](1990-host-token-takes-any-disk.md) | a `vm-host` token can take, read and write a disk that is in use elsewhere | fixed |
 | [1991](1991-release-takes-error-for-absence.md) | a renamed disk stays reserved if one look at it fails as its domain stops | fixed |
 | [1992](1992-hook-checks-before-its-ticket.md) | the hook can detach, migrate or grow another VM's disk, if a name changes hands at that moment | fixed |
-| [1993](1993-migration-beside-an-old-node.md) | a migration to or from a node of 0.2.0 still goes by names | **open** |
+| [1993](1993-migration-beside-an-old-node.md) | a migration to or from a node of 0.2.0 still goes by names | fixed |
 | [1994](1994-checksums-after-one-migration.md) | an emulated guest failed its checksums after one migration in 427 | **open** |
-| [1995](1995-older-image-passes.md) | an older image of a guest's memory is restored after a later save | **partly fixed** |
+| [1995](1995-older-image-passes.md) | an older image of a guest's memory is restored after a later save | fixed |
 | [1996](1996-revert-onto-another-snapshot.md) | `snapshot-revert` puts a guest on a later snapshot of the same name | fixed |
 | [1997](1997-dead-node-pins-its-vms.md) | no VM can migrate off a host whose node is down | fixed |
 | [1998](1998-many-migrations-at-once.md) | of 20 or more peer-to-peer migrations from one host, some fail | **partly fixed** |
-| [1999](1999-upgrade-strands-saved-vms.md) | an NBD domain that was saved under 0.2.0 can't be restored | **open** |
-| [2000](2000-token-cannot-leave-old-host.md) | a hook with a `vm-host` token can't receive a VM from a node of 0.2.0 | **open** |
+| [1999](1999-upgrade-strands-saved-vms.md) | an NBD domain that was saved under 0.2.0 can't be restored | fixed |
+| [2000](2000-token-cannot-leave-old-host.md) | a hook with a `vm-host` token can't receive a VM from a node of 0.2.0 | fixed |
 | [2020](2020-restore-revives-token.md) | a restore or `accept-loss` can bring a revoked token back | **partly fixed** |
 | [2021](2021-leaked-secret-leaves-urls.md) | changing a leaked secret doesn't end the URLs and tokens that were made with it | **partly fixed** |
 | [2022](2022-url-from-before-the-upgrade.md) | a URL from before `cluster upgrade` outlives its token | fixed |
@@ -654,7 +654,7 @@ Each bug that isn't fixed is among the [known issues](../../README.md#known-issu
 | [2485](2485-nobody-goes-out-in-a-mass-failure.md) | in a mass failure no node goes out | **open** |
 | [2486](2486-unreadable-map-leaks-its-pages.md) | a copy whose block map is unreadable keeps its space | **open** |
 | [2487](2487-cut-off-node-takes-a-revoked-token.md) | a node that is cut off goes on taking a revoked token | **open** |
-| [2488](2488-socket-paths-are-not-confined.md) | a token's prefix doesn't confine the paths of its sockets | **partly fixed** |
+| [2488](2488-socket-paths-are-not-confined.md) | a token's prefix doesn't confine the paths of its sockets | fixed |
 | [2489](2489-one-url-takes-every-connection.md) | whoever had one URL could take all of a node's connections for URLs | fixed |
 | [2490](2490-resume-after-two-rollbacks.md) | a resume undoes saved writes if two running hosts were rolled back unseen | **open** |
 | [2491](2491-health-is-ok-over-unread-rot.md) | health is `ok` over rot that nothing has read | **open** |
@@ -670,9 +670,9 @@ Each bug that isn't fixed is among the [known issues](../../README.md#known-issu
 | [2544](2544-destination-reads-from-a-sick-source.md) | a migration's destination gets errors while its source loses large packets | fixed |
 | [2545](2545-growth-with-no-descriptors.md) | growing a disk hangs its vhost-user guest while its node can open no file | fixed |
 | [2546](2546-growth-restarts-the-clock.md) | each resize gives a waiting vhost-user request a new 25 s | fixed |
-| [2547](2547-bystander-blocks-migration.md) | a host that is stopped for its upgrade blocks migrations from a node of 0.2.0 | **open** |
+| [2547](2547-bystander-blocks-migration.md) | a host that is stopped for its upgrade blocks migrations from a node of 0.2.0 | fixed |
 | [2570](2570-good-save-is-refused.md) | libvirt's hook refuses a domain's last save | fixed |
-| [2571](2571-save-over-a-snapshots-image.md) | a save over a snapshot's memory file is taken for that snapshot | **partly fixed** |
+| [2571](2571-save-over-a-snapshots-image.md) | a save over a snapshot's memory file is taken for that snapshot | fixed |
 | [2572](2572-hook-advises-a-repeat.md) | the hook's final refusals say that it is safe to repeat them | fixed |
 | [2573](2573-moved-nodes-keep-their-hosts.md) | nodes that advertise names keep their hosts when they move to one machine | fixed |
 | [2574](2574-token-into-a-closed-pipe.md) | `token create` and `disk attach` exit 0 into a closed pipe | fixed |
@@ -690,10 +690,10 @@ Each bug that isn't fixed is among the [known issues](../../README.md#known-issu
 | [2622](2622-old-name-reaches-a-handed-over-snapshot.md) | after a hand-over, the first customer could close a VM's snapshot by its old name | fixed |
 | [2623](2623-arrivals-flood-libvirt.md) | one customer's calls made others' migrations fail | fixed |
 | [2624](2624-reported-figures-overflow.md) | a huge figure in a peer's report, or in its answer to a check, aborted the node that summed it | fixed |
-| [2625](2625-earlier-destination-takes-the-disk.md) | a host that a migration didn't reach can take the disk during a later one | **open** |
+| [2625](2625-earlier-destination-takes-the-disk.md) | a host that a migration didn't reach can take the disk during a later one | fixed |
 | [2640](2640-replaced-vm-is-saved.md) | a save and a restore give a replaced NBD VM its disk back | fixed |
 | [2641](2641-arrival-tells-of-other-disks.md) | an arrival tells a customer where another's disk is reserved | fixed |
-| [2642](2642-save-before-the-runs-id.md) | a save that follows a start at once can't be restored | **partly fixed** |
+| [2642](2642-save-before-the-runs-id.md) | a save that follows a start at once can't be restored | fixed |
 | [2643](2643-arrivals-sockets-have-no-owner.md) | an arrival's sockets pass a customer's share, and outlast its token | fixed |
 | [2644](2644-told-to-destroy-a-healthy-vm.md) | a refused migration says to destroy a healthy VM | fixed |
 | [2645](2645-revert-beside-a-read-only-disk.md) | `snapshot-revert` loads a guest's memory beside a read-only disk that has been written | fixed |

@@ -394,6 +394,8 @@ pub trait Control: 'static {
         ticket: Ticket,
         asker: Option<Grantee>,
     ) -> Result<Option<Grant>, Error>;
+    /// Whether this host's libvirt is receiving that domain now.
+    fn is_receiving(&self, arrival: &crate::Arrival) -> bool;
     /// Gives this node what a migrating domain has at its source, if that agrees. It must all be within the asker's prefix.
     async fn receive(&self, arrival: crate::Arrival, asker: Option<Grantee>) -> Result<(), Error>;
     /// `epoch_seen` is its ticket: it is superseded if a later epoch has carried out a command on the same thing.

@@ -40,7 +40,7 @@ pub use reports::*;
 pub use reservation::{
     Grant, GuestSocket, Leaving, Listeners, Listening, Machine, OutagePolicy, Protocol, RelayFault,
     ReservationCommand, ReservationInfo, ReservedExport, ReservedNode, SOCKET_SUFFIX, SocketExport, Token,
-    is_reserved, loggable, name_at,
+    is_for_socket, is_reserved, loggable, name_at,
 };
 pub use shares::{Share, Shares, Tenant};
 pub use space::Space;

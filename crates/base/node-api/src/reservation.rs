@@ -11,6 +11,7 @@ use utoipa::ToSchema;
 
 /// No disk's name can begin with this, so a reserved export is known by sight.
 const RESERVED_PREFIX: char = '_';
+const AT_SOCKET: &str = "-at-socket";
 
 /// What becomes of a request that can't be served.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
@@ -84,6 +85,10 @@ pub enum ReservationCommand {
         /// Only with a vhost-user socket. By default it is the source's.
         #[serde(default, skip_serializing_if = "Option::is_none")]
         machine: Option<Machine>,
+        /// The caller's word that it ends the source before that can run again, and copies no storage. It is needed
+        /// unless the guest is a PC with a vhost-user socket at both nodes, and is never stored.
+        #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+        managed: bool,
     },
     /// Ends this node's part, and the reservation with the last part.
     Detach {
@@ -94,6 +99,16 @@ pub enum ReservationCommand {
     },
     /// A forced `Detach`, which is refused while the node is up.
     DetachIfDown { node: String },
+}
+
+impl ReservationCommand {
+    pub fn node(&self) -> &str {
+        let (Self::Attach { node, .. }
+        | Self::Migrate { to: node, .. }
+        | Self::Detach { node, .. }
+        | Self::DetachIfDown { node }) = self;
+        node
+    }
 }
 
 /// All that may be shown of a reservation, which leaves out its exports.
@@ -127,10 +142,22 @@ pub enum RelayFault {
 /// The answer to `Attach` and `Migrate`. It has no `Debug`, so that it can't end up in a log.
 #[derive(Clone, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct Grant {
-    /// The secret name under which the VM opens the disk.
+    /// The secret name under which the VM opens the disk. That of a part with a socket opens only there.
     pub export: String,
     #[serde(flatten)]
     pub reservation: ReservationInfo,
+}
+
+impl Grant {
+    /// As a caller may have it. A part has a socket or a name, since a tool with the name could write behind the VM's back.
+    #[must_use]
+    pub fn withholding_name(mut self, node: &str) -> Self {
+        let has_socket = self.reservation.nodes.iter().any(|part| part.node == node && part.socket.is_some());
+        if let Some(export) = ReservedExport::parse(&self.export).filter(|_| has_socket) {
+            self.export = export.name_at_socket();
+        }
+        self
+    }
 }
 
 /// The secret that tells a VM's QEMU at one node from every other client.
@@ -155,6 +182,11 @@ impl ReservedExport {
     /// The name that clients give. It is a secret.
     pub fn name(&self) -> String {
         format!("{RESERVED_PREFIX}{:x}-{:032x}", self.disk.0, self.token.0)
+    }
+
+    /// The name that only its own socket takes. It has half of the token, which tells it from the path's other exports.
+    pub fn name_at_socket(&self) -> String {
+        format!("{RESERVED_PREFIX}{:x}-{:016x}{AT_SOCKET}", self.disk.0, self.token.0 >> u64::BITS)
     }
 
     pub fn parse(name: &str) -> Option<Self> {
@@ -185,6 +217,11 @@ impl SocketExport {
 /// Whether an export's name is meant as a reserved export's, rightly spelt or not.
 pub fn is_reserved(export: &str) -> bool {
     export.starts_with(RESERVED_PREFIX)
+}
+
+/// Whether it is the name of a part's or a snapshot's socket, which opens nowhere else.
+pub fn is_for_socket(export: &str) -> bool {
+    is_reserved(export) && (export.ends_with(AT_SOCKET) || crate::is_snapshot(export))
 }
 
 /// As much of an export's name as may be logged.
@@ -248,6 +285,15 @@ pub trait Listeners: 'static {
     /// Whether a QEMU has the export's socket, although it may not have the disk open: over vhost-user because its guest
     /// is paused, or over NBD because it connects again only for its next request.
     fn has_qemu(&self, export: &str) -> bool;
+    /// The name that says whose a free path is: `NAME` for `NAME.kelpie`, or else that of its folder within the socket
+    /// directory, or else its own. `None` if it can't be served at all.
+    fn claimant(&self, _socket: &GuestSocket) -> Option<String> {
+        None
+    }
+    /// Whether libvirt's hook on this host is now receiving the domain, which is to have this socket.
+    fn is_arriving(&self, _domain: &str, _socket: &GuestSocket) -> bool {
+        false
+    }
     /// What a domain has, if this host's libvirt is now migrating it away, and its run has no other id than `run`.
     fn leaving(&self, _domain: String, _run: Option<String>) -> Leaving<'_> {
         Box::pin(std::future::ready(Err("it has no libvirt".into())))
@@ -271,7 +317,15 @@ mod tests {
         assert_eq!(ReservedExport::parse(&name), Some(export));
         assert!(is_reserved(&name) && crate::check_export_name(&name).is_err());
         assert!(!loggable(&name).contains("feed") && !format!("{export:?}").contains(&0xfeed.to_string()));
-        for other in ["_1a3-feed", "_", "vm", &name.to_uppercase(), &name.replace("_1a3", "_3")] {
+        assert!(!export.name_at_socket().contains("feed") && is_for_socket(&export.name_at_socket()));
+        for other in [
+            &export.name_at_socket(),
+            "_1a3-feed",
+            "_",
+            "vm",
+            &name.to_uppercase(),
+            &name.replace("_1a3", "_3"),
+        ] {
             assert_eq!(ReservedExport::parse(other), None, "{other}");
         }
     }

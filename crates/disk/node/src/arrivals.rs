@@ -25,8 +25,6 @@ use tokio::sync::Mutex;
 
 use crate::Node;
 
-/// A release that has this format answers [`IsLeaving`]. That stores nothing, so the cluster needn't be using it yet.
-const FORMAT_MIN: u32 = 11;
 /// A peer-to-peer migration holds one of its source libvirtd's workers, and the answer needs another. If all are held,
 /// the first to give up frees one for the rest. So each call waits for up to three times this, at random.
 const ANSWER_TIMEOUT_MIN: Duration = Duration::from_secs(7);
@@ -132,6 +130,8 @@ impl Node {
                 to,
                 socket: Some(arriving.socket.clone()),
                 machine: provisional_machine(arriving),
+                // Only libvirt's hook makes this call. libvirt ends the source, and the hook stops copies of storage.
+                managed: true,
             };
             match self.change_reservation(name, command, ticket, asker.clone()).await {
                 Err(Error::Refused(Refusal::Superseded)) => {}
@@ -152,7 +152,6 @@ impl Node {
         let (likely, rest): (Vec<_>, Vec<_>) = (view.members.iter())
             .filter(|it| it.id != self.peers.me() && (it.state != State::Out || named.contains(&it.name)))
             .partition(|it| named.contains(&it.name));
-        let is_old = |node| !view.has_release_with(node, FORMAT_MIN);
 
         let question = IsLeaving { domain: arrival.domain.clone(), run: arrival.run.clone() };
         let (mut denials, mut silent) = (String::new(), None);
@@ -169,7 +168,7 @@ impl Node {
                     .await
                     .ok()
             };
-            let calls = members.iter().filter(|it| !is_old(it.id)).map(async |it| (*it, ask(it.id).await));
+            let calls = members.iter().map(async |it| (*it, ask(it.id).await));
             let mut answers = FuturesUnordered::from_iter(calls);
             while let Some((member, answer)) = answers.next().await {
                 let name = &member.name;
@@ -186,12 +185,6 @@ impl Node {
         // That one may be the source, even if the disks are reserved at another.
         if let Some(node) = silent.filter(|_| denials.is_empty()) {
             return Err(Refusal::NodeSilent { node: node.clone() }.into());
-        }
-        let suspects = if likely.is_empty() { &rest } else { &likely };
-        if let Some(old) = suspects.iter().find(|it| is_old(it.id)) {
-            let why =
-                format!("{} runs a release that can't say whether it is sending a domain away", old.name);
-            return Err(Refusal::NotReady { why }.into());
         }
         Err(unproven(format!("no host's node says that it is sending this domain away{denials}")))
     }

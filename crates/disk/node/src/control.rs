@@ -129,6 +129,11 @@ impl Control for Node {
         self.change_reservation(name, command, ticket, asker).await
     }
 
+    fn is_receiving(&self, arrival: &kelpie_node_api::Arrival) -> bool {
+        let first = self.sockets.listeners().ok().zip(arrival.disks.first());
+        first.is_some_and(|(listeners, disk)| listeners.is_arriving(&arrival.domain, &disk.socket))
+    }
+
     async fn receive(&self, arrival: kelpie_node_api::Arrival, asker: Option<Grantee>) -> Result<(), Error> {
         self.receive_domain(arrival, asker).await
     }

@@ -6,11 +6,12 @@ use std::time::Duration;
 use futures::future::join_all;
 use kelpie_env::Instant;
 use kelpie_epoch::State;
-use kelpie_gateway::ReservationOutcome;
-use kelpie_inode::{Application, Reservation, ReservationChange};
+use kelpie_gateway::{ReservationOutcome, Settle};
+use kelpie_inode::{Application, Reservation, ReservationChange, Safeguards};
 use kelpie_membership::{Request, RequestError};
 use kelpie_node_api::{
-    Error, Grant, Grantee, Protocol, Refusal, ReservationCommand, ReservedExport, Ticket, Token, check_name,
+    Error, Grant, Grantee, Machine, Protocol, Refusal, ReservationCommand, ReservedExport, Ticket, Token,
+    check_name,
 };
 use kelpie_peers::{AnyWay, policy};
 use kelpie_types::{DiskId, NodeId};
@@ -44,7 +45,7 @@ impl Node {
         let (disk, deadline) = (ticket.disk.map(DiskId).ok_or(Refusal::NoSuchDisk)?, self.deadline());
         let needs_node_down = matches!(command, ReservationCommand::DetachIfDown { .. });
         let (machine, doubt) = match &command {
-            ReservationCommand::Migrate { to, socket: Some(socket), machine: None }
+            ReservationCommand::Migrate { to, socket: Some(socket), machine: None, .. }
                 if socket.protocol == Protocol::Vhost =>
             {
                 match Box::pin(self.machine_of_migrant(disk, to, deadline)).await {
@@ -57,12 +58,20 @@ impl Node {
             }
             ReservationCommand::Detach { .. } | ReservationCommand::DetachIfDown { .. } => (None, None),
         };
+        let safeguards = Safeguards {
+            is_managed: matches!(command, ReservationCommand::Migrate { managed: true, .. }),
+            is_pc: machine == Some(Machine::Pc),
+        };
         let change = self.prepare(name, command, ticket)?;
         let has_doubt = doubt.is_some();
         let objection = if needs_node_down {
             self.check_is_down(change.node()).err()
         } else if doubt.is_some() {
             doubt
+        } else if let Some(refusal) =
+            Box::pin(self.object_to_clients(disk, &change, safeguards, deadline)).await?
+        {
+            Some(refusal)
         } else {
             self.check_target(disk, &change, asker.and_then(|it| it.prefix)).await.err()
         };
@@ -112,6 +121,26 @@ impl Node {
         }
         Box::pin(self.declare_machine(node, &export, machine)).await?;
         Ok(Some(Grant { export, reservation: reservation.info() }))
+    }
+
+    /// The ticket was taken before this look, so any later change to the reservation supersedes the command.
+    async fn object_to_clients(
+        &self,
+        disk: DiskId,
+        change: &ReservationChange,
+        safeguards: Safeguards,
+        deadline: Instant,
+    ) -> Result<Option<Refusal>, Error> {
+        if !change.may_add_client(safeguards) {
+            return Ok(None);
+        }
+        match self.gateway.describe(disk, Settle::No, deadline).await {
+            Ok(found) => {
+                Ok(found.meta.reservation.and_then(|held| change.check_clients(&held, safeguards).err()))
+            }
+            Err(Error::Refused(refusal)) => Ok(Some(refusal)),
+            Err(error) => Err(error),
+        }
     }
 
     /// A running node can be removed once it is drained or out, and a removal that is under way may have looked for

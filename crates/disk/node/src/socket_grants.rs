@@ -47,7 +47,8 @@ impl Node {
         self.check_socket(from, check).await
     }
 
-    /// It goes by the disks' names, so that the count outlasts restarts and new tokens, as the sockets do.
+    /// A customer gets only paths that are named for it, since a free one may be meant for another's VM, and only a share.
+    /// That goes by the disks' names, so that the count outlasts restarts and new tokens, as the sockets do.
     pub(crate) fn check_share_of_sockets(
         &self,
         prefix: &str,
@@ -57,8 +58,18 @@ impl Node {
         let listeners = self.sockets.listeners()?;
         let mut all = listeners.listening();
         all.retain(|it| is_snapshot(&it.disk) == for_snapshot);
+        // Only the disk that has the path can be given it again.
+        if all.iter().any(|it| it.socket == *socket) {
+            return Ok(());
+        }
+        if let Some(claimant) = listeners.claimant(socket).filter(|it| !it.starts_with(prefix)) {
+            return Err(format!(
+                "{} is named for {claimant:?}, which doesn't begin with {prefix}",
+                socket.path
+            ));
+        }
         let held = all.iter().filter(|it| it.disk.starts_with(prefix)).count();
-        if held + all.len() < SOCKETS_MAX || all.iter().any(|it| it.socket == *socket) {
+        if held + all.len() < SOCKETS_MAX {
             return Ok(());
         }
         Err(format!(

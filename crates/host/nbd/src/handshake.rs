@@ -9,8 +9,8 @@ use kelpie_nbd_wire::handshake::{
     FIXED_NEWSTYLE, GREETING, INFO_BLOCK_SIZE, INFO_EXPORT, NO_ZEROES, OPTION_MAGIC, REPLY_MAGIC, Reply,
 };
 use kelpie_node_api::{
-    BLOCK_SIZE, Error, Exports, REQUEST_SIZE_MAX, Refusal, SECTOR_SIZE, SocketExport, Volume, VolumeInfo,
-    is_url,
+    BLOCK_SIZE, Error, Exports, REQUEST_SIZE_MAX, Refusal, ReservedExport, SECTOR_SIZE, Volume, VolumeInfo,
+    is_for_socket, is_url,
 };
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use tokio::time::{Instant, timeout};
@@ -270,14 +270,20 @@ impl<'a, E: Exports> Handshake<'a, E> {
         'a: 'n,
     {
         match self.scope {
-            // Whoever has attached the snapshot there has been told this name, and may since have lost the right to it.
-            Scope::Any if SocketExport::parse(name).is_some_and(|it| it.snapshot.is_some()) => {
-                let why = "a snapshot's export opens only at its own path; for a tool, use `kelpie disk url`"
+            // Whoever has attached a snapshot there has been told its name, and may since have lost the right to it.
+            Scope::Any if is_for_socket(name) => {
+                let why = "that export opens only at its own path; for a tool, use `kelpie disk url` of a snapshot, and \
+                    for a VM at this address, attach its disk with no socket"
                     .into();
                 Err(Refusal::BadSocket { why }.into())
             }
             Scope::Any => Ok(name),
             Scope::Sole(sole) if name == sole.export => Ok(sole.export),
+            Scope::Sole(sole)
+                if ReservedExport::parse(sole.export).is_some_and(|it| it.name_at_socket() == name) =>
+            {
+                Ok(sole.export)
+            }
             Scope::Sole(sole) if sole.needs_secret => Err(Refusal::ExportEnded.into()),
             Scope::Sole(sole) if ["", sole.disk].contains(&name) => Ok(sole.export),
             Scope::Sole(_) => Err(Refusal::NoSuchDisk.into()),

@@ -61,19 +61,19 @@ impl Control for Pretend {
     async fn reserve_for(
         &self,
         _: &str,
-        command: ReservationCommand,
+        _: ReservationCommand,
         _: Ticket,
         _: Option<Grantee>,
     ) -> Result<Option<Grant>, Error> {
-        self.state().reservation_at_old_node.as_ref().ok_or(Refusal::NoSuchNode)?;
-        self.state().reserved.push(command);
-        Ok(None)
+        Err(Refusal::NoSuchNode.into())
+    }
+
+    fn is_receiving(&self, _: &kelpie_node_api::Arrival) -> bool {
+        true
     }
 
     async fn receive(&self, _: kelpie_node_api::Arrival, _: Option<Grantee>) -> Result<(), Error> {
-        self.state().reservation_at_old_node.as_ref().ok_or(Refusal::NoSuchNode)?;
-        Err(Refusal::NotReady { why: "the source can't say whether it is sending a domain away".into() }
-            .into())
+        Err(Refusal::NoSuchNode.into())
     }
 
     async fn create_token(&self, token: KnownToken, _: u64) -> Result<(), Error> {
@@ -164,7 +164,6 @@ impl Control for Pretend {
             return Err(Error::Unavailable);
         }
         let shared = self.state().shared_bytes;
-        let reservation = self.state().reservation_at_old_node.clone();
         self.with(disk, |disk| {
             let DiskSummary { name, id, size, parent, labels, .. } = disk.summary.clone();
             DiskDetails {
@@ -179,7 +178,7 @@ impl Control for Pretend {
                 labels,
                 snapshot_bytes: Some(0),
                 attached_to: (disk.clients > 0).then(|| "n0".into()),
-                reservation,
+                reservation: None,
                 snapshots: disk.snapshots.len() as u64,
                 limits: disk.limits,
                 version: None,

@@ -16,7 +16,7 @@ pub use caller::Caller;
 use kelpie_http_api::{Key, Server};
 use kelpie_node_api::{
     CheckReport, ClusterCommand, DiskCommand, DiskSummary, Error, Health, IoError, KnownToken, Limits,
-    Parent, Refusal, ReservationCommand, ReservationInfo, Stakes, Status, check_size,
+    Parent, Refusal, Stakes, Status, check_size,
 };
 
 #[derive(Clone)]
@@ -62,10 +62,6 @@ pub struct State {
     pub extent_requests: u64,
     /// What every disk says that it reads from its ancestors.
     pub shared_bytes: u64,
-    /// Every disk's reservation, at a node of release 0.2.0. While it is set, commands for reservations are accepted.
-    pub reservation_at_old_node: Option<ReservationInfo>,
-    /// Those commands. They have no effect.
-    pub reserved: Vec<ReservationCommand>,
 }
 
 #[derive(Clone)]
@@ -111,8 +107,6 @@ impl Pretend {
             executed: 0,
             extent_requests: 0,
             shared_bytes: 0,
-            reservation_at_old_node: None,
-            reserved: Vec::new(),
         })));
         let listener = TcpListener::bind(address).expect("the address is free");
         let address = listener.local_addr().expect("it is bound").to_string();

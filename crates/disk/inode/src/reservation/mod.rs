@@ -7,18 +7,21 @@
 //! |-------------------------------------------------|------------|
 //! | parts, their tokens, and what a write ends      | this file  |
 //! | `attach`, `migrate` and `detach`                | `change`   |
+//! | which of those would let a stale guest in       | `clients`  |
 //! | vhost-user relays, and who last wrote           | `relay`    |
 //! | what all of those do to the rest of the disk    | `disk`     |
 //! | settings, as they are stored                    | `settings` |
 //! | reservations and records of folder format 9     | `format_9` |
 
 mod change;
+mod clients;
 mod disk;
 pub(crate) mod format_9;
 mod relay;
 mod settings;
 
 pub use change::{Application, ReservationChange};
+pub use clients::Safeguards;
 pub use disk::Guests;
 use kelpie_node_api::{Refusal, Token};
 use kelpie_types::{Life, Position};

@@ -4,6 +4,7 @@ use kelpie_node_api::{Arrival, DiskDetails, Grant, Refusal, ReservationCommand, 
 
 use super::exchange::Patience;
 use super::{Client, ClientError};
+use crate::Fault;
 use crate::bodies::Reserve;
 
 impl Client {
@@ -16,7 +17,19 @@ impl Client {
     ) -> Result<Option<Grant>, ClientError> {
         check_export_name(name)?;
         let disk = name.split_once('@').map_or(name, |(disk, _snapshot)| disk);
-        self.with_ticket(disk, |ticket| self.reserve_by(name, command.clone(), ticket)).await
+        let send = async |command: &ReservationCommand| {
+            self.with_ticket(disk, |ticket| self.reserve_by(name, command.clone(), ticket)).await
+        };
+        match (send(&command).await, command) {
+            // A node of 0.3.0 asks for no word, and refuses one.
+            (
+                Err(ClientError::Fault(Fault::UnknownInput { name, .. })),
+                ReservationCommand::Migrate { to, socket, machine, managed: true },
+            ) if name == "command.managed" => {
+                send(&ReservationCommand::Migrate { to, socket, machine, managed: false }).await
+            }
+            (outcome, _) => outcome,
+        }
     }
 
     pub async fn reserve_by(

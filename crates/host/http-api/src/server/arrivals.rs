@@ -21,11 +21,20 @@ pub(super) async fn receive<N: Control>(
 ) -> Answer<()> {
     policy::check_reservation(
         &caller,
-        &ReservationCommand::Migrate { to: link.about().name, socket: None, machine: None },
+        &ReservationCommand::Migrate { to: link.about().name, socket: None, machine: None, managed: true },
     )?;
     arrival.disks.iter().try_for_each(|disk| policy::check_socket(&caller, &disk.socket))?;
     if caller.role == Role::VmHost {
-        // Only the host that the domain is being sent to has been told its run's id.
+        let shown = arrival.clone();
+        if !link.ask(move |node| async move { node.is_receiving(&shown) }).await? {
+            let why = format!(
+                "the token {} gets a domain's disks only while this host's libvirt is receiving it, which a hook shows \
+                 from 0.4.0 on; have the hook run this node's `kelpie`",
+                caller.name
+            );
+            return Err(Fault::Forbidden { why });
+        }
+        // Only a host that the domain has been offered to knows its run's id.
         arrival.run.get_or_insert_default();
     }
     let asker = super::caller::Caller::current().and_then(|it| it.grantee());

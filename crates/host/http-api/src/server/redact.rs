@@ -11,7 +11,8 @@ use crate::Fault;
 /// No disk or snapshot can have this name.
 const HIDDEN: &str = "(hidden)";
 const BAD_SOCKET: &str = "it needs a free, absolute path of up to 107 bytes in a socket directory of a node that \
-     answers and has room; the log of the node that was asked has the cause";
+     answers and has room. Call it NAME.kelpie after its disk, or else begin its folder's name with the token's prefix, or \
+     its own if it has no folder in that directory. The log of the node that was asked has the cause";
 
 /// An operator may have cloned or renamed a disk across prefixes.
 pub(super) fn parent(caller: &TokenInfo, parent: &mut Option<Parent>) {

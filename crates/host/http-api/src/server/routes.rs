@@ -410,9 +410,9 @@ async fn reserve<N: Control>(
     arrivals::check_is_agreed(&link, &caller, &name, &command, ticket).await?;
     check_tickets_disk(&link, &caller, &name, ticket).await?;
     let asker = super::caller::Caller::current().and_then(|it| it.grantee());
-    Ok(Json(
-        link.tell(move |node| async move { node.reserve_for(&name, command, ticket, asker).await }).await??,
-    ))
+    let at = command.node().to_owned();
+    let grant = link.tell(move |node| async move { node.reserve_for(&name, command, ticket, asker).await });
+    Ok(Json(grant.await??.map(|grant| grant.withholding_name(&at))))
 }
 
 /// Checks every copy of everything that a disk and its snapshots map. It has no time limit.

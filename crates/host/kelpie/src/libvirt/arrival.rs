@@ -1,27 +1,22 @@
 //! Getting a migrating domain's disks at its destination. The node asks the source what they are.
 
-use kelpie_http_api::{Client, ClientError, Fault};
-use kelpie_node_api::{
-    Arrival, ArrivingDisk, DiskDetails, Protocol, Refusal, ReservationCommand, is_snapshot,
-};
+use std::path::Path;
 
-use super::domain::{Disk, Domain, name_at};
+use kelpie_http_api::{Client, ClientError, Fault};
+use kelpie_node_api::{Arrival, ArrivingDisk, Protocol, Refusal};
+
+use super::domain::{Disk, Domain};
+use super::restore;
 use super::virsh::Status;
-use super::{parts_owned_by, reserve, save};
 use crate::error::{Context, Error, Result};
+use crate::node::Arriving;
 
 pub async fn receive(client: &Client, domain: &Domain<'_>, run: Option<String>, node: &str) -> Result {
     let arriving = |Disk { place, name, socket, .. }| ArrivingDisk { place, name, socket };
     let disks = domain.disks.iter().cloned().map(arriving).collect();
+    let first = Path::new(&domain.disks[0].socket.path);
+    let _arriving = Arriving::announce(first, &domain.uuid).on("announce an arrival beside", first)?;
     match client.receive(&Arrival { domain: domain.uuid.clone(), run, disks }).await {
-        // This node or the source's still runs 0.2.0, and VMs are moved off a host in order to upgrade it.
-        Err(ClientError::Fault(Fault::NoSuchCall | Fault::Refused(Refusal::NotReady { .. }))) => {
-            for disk in &domain.disks {
-                let outcome = receive_by_name(client, domain, disk, node).await;
-                outcome.doing(format_args!("reserve {} at {node}", disk.name))?;
-            }
-            Ok(())
-        }
         Err(ClientError::Fault(Fault::Refused(Refusal::NodeSilent { node: silent }))) => {
             check_given_by_hand(client, domain, node, &silent).await
         }
@@ -33,9 +28,14 @@ pub async fn receive(client: &Client, domain: &Domain<'_>, run: Option<String>, 
 async fn check_given_by_hand(client: &Client, domain: &Domain<'_>, node: &str, silent: &str) -> Result {
     let mut missing = Vec::new();
     for disk @ Disk { name, socket, .. } in &domain.disks {
-        if save::contents_of(client, domain, disk).await?.is_none() {
-            let flag = if socket.protocol == Protocol::Nbd { "socket" } else { "vhost" };
-            missing.push(format!("`kelpie disk migrate {name} --to {node} --{flag} {}`", socket.path));
+        if restore::contents_of(client, domain, disk).await?.is_none() {
+            let flags = match (socket.protocol, domain.is_pc) {
+                (Protocol::Nbd, _) => "--socket",
+                (Protocol::Vhost, true) => "--machine pc --vhost",
+                (Protocol::Vhost, false) => "--machine other --vhost",
+            };
+            missing
+                .push(format!("`kelpie disk migrate {name} --to {node} --managed {flags} {}`", socket.path));
         }
     }
     if missing.is_empty() {
@@ -43,29 +43,10 @@ async fn check_given_by_hand(client: &Client, domain: &Domain<'_>, node: &str, s
     }
     Err(Error::failed(format!(
         "node {silent} may be this migration's source, and it or its libvirtd doesn't answer. Try again, with fewer \
-         migrations at once. Or, if `kelpie disk show` has this VM's disks on the host that it is leaving, first run {}",
+         migrations at once. Or, if `kelpie disk show` has this VM's disks on the host that it is leaving, first run {}, \
+         leaving out any --machine if you ask a node of 0.3.0",
         missing.join(" and ")
     )))
-}
-
-async fn receive_by_name(client: &Client, domain: &Domain<'_>, disk: &Disk, node: &str) -> Result {
-    if is_snapshot(&disk.name) {
-        return reserve(client, domain, disk, node).await;
-    }
-    let is_same = |details: &DiskDetails| {
-        let mut sockets = parts_owned_by(domain, details).filter_map(|part| part.socket.as_ref());
-        sockets.any(|socket| name_at(&socket.path) == Some(&disk.name))
-    };
-    let migrate =
-        ReservationCommand::Migrate { to: node.into(), socket: Some(disk.socket.clone()), machine: None };
-    let sent =
-        client.if_meant(&disk.name, is_same, |ticket| client.reserve_by(&disk.name, migrate.clone(), ticket));
-    sent.await?.map(drop).ok_or_else(|| {
-        Error::failed(format!(
-            "it isn't reserved by that name for this domain, whose UUID is {}",
-            domain.uuid
-        ))
-    })
 }
 
 /// For the disks whose aliases had to stay. libvirt doesn't say which it is to copy.

@@ -8,7 +8,7 @@ use roxmltree::{Document, Node};
 
 use crate::error::{Context, Error, Result};
 
-/// libvirt keeps one element of metadata for each namespace, and 0.2.0's hook needs its own to itself.
+/// libvirt keeps one element of metadata for each namespace.
 pub const RUN_NAMESPACE: &str = "urn:kelpie:run";
 /// libvirt takes an alias from the XML only if it begins so.
 const CHOSEN_ALIAS: &str = "ua-";
@@ -112,6 +112,13 @@ fn alias_of(device: Node, source: Node) -> Alias {
     Alias::Free(alias.map_or(source.range().end..source.range().end, |it| it.range()))
 }
 
+/// `microvm` has the same processors, and no VGA window for a stamp to hide behind.
+fn is_pc(os_type: Node) -> bool {
+    let machine = os_type.attribute("machine").unwrap_or("pc");
+    matches!(os_type.attribute("arch"), Some("x86_64" | "i686"))
+        && (machine.starts_with("pc-") || ["pc", "q35", "isapc"].contains(&machine))
+}
+
 /// It goes by the text, since libvirt passes on metadata that isn't well formed, such as a prefix with no namespace.
 fn find_metadata(xml: &str) -> Option<Range<usize>> {
     let is_whole_name = |&(at, tag): &(usize, &str)| xml[at + tag.len()..].starts_with([' ', '>', '/']);
@@ -151,14 +158,13 @@ impl<'a> Domain<'a> {
         let (name, uuid) = (element("name")?, element("uuid")?);
         let is_user = |node: &Node| node.has_tag_name("seclabel") && node.attribute("model") == Some("dac");
         let label = root.children().find(is_user).and_then(|element| child(element, "label")?.text());
-        let arch = child(root, "os").and_then(|os| child(os, "type")?.attribute("arch"));
         Ok(Self {
             xml,
             metadata: metadata.unwrap_or(uuid.range().end..uuid.range().end),
             name: name.text().unwrap_or_default().into(),
             uuid: uuid.text().unwrap_or_default().into(),
             is_running: root.has_attribute("id"),
-            is_pc: matches!(arch, Some("x86_64" | "i686")),
+            is_pc: child(root, "os").and_then(|os| child(os, "type")).is_some_and(is_pc),
             user: label
                 .and_then(|label| label.split_once(':'))
                 .map(|(user, group)| (user.into(), group.into())),
@@ -185,7 +191,12 @@ impl<'a> Domain<'a> {
         self.of_run("id")
     }
 
-    /// A mark of each disk that the guest had when its first run was named.
+    /// An operator's, that the disks are as they were when the memory with this XML was saved.
+    pub fn word(&self) -> Option<String> {
+        self.of_run("unchanged")
+    }
+
+    /// A mark of each disk that the guest booted with, or was given later.
     pub fn marks(&self) -> Option<Vec<u64>> {
         Some(self.of_run("disks")?.split(' ').filter_map(|it| u64::from_str_radix(it, 16).ok()).collect())
     }
@@ -239,6 +250,19 @@ mod tests {
         let disks = Vec::from_iter(domain.disks.iter().map(|it| (it.name.as_str(), it.socket.protocol)));
         assert_eq!(disks, [("a.b", Protocol::Vhost), ("image@v1", Protocol::Nbd)]);
         assert_eq!((domain.name.as_str(), domain.user), ("é & co", Some(("+7".into(), "+8".into()))));
+    }
+
+    #[test]
+    fn only_a_pc_is_taken_for_one() {
+        for (os, is_pc) in [
+            ("arch='x86_64' machine='pc-q35-7.2'", true),
+            ("arch='i686' machine='pc'", true),
+            ("arch='x86_64' machine='microvm'", false),
+            ("arch='aarch64' machine='virt'", false),
+            ("", false),
+        ] {
+            assert_eq!(Domain::parse(&xml(&format!("<os><type {os}/></os>"))).unwrap().is_pc, is_pc, "{os}");
+        }
     }
 
     /// Bug 1820.

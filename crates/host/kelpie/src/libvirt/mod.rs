@@ -4,12 +4,11 @@ mod arrival;
 mod domain;
 mod folder;
 mod grow;
-mod image;
 mod notes;
 mod own_node;
 mod release;
+mod restore;
 mod run;
-mod save;
 mod virsh;
 
 use std::io::Read;
@@ -28,6 +27,7 @@ use self::run::{Origin, Running};
 use self::virsh::Status;
 pub use self::virsh::leaving;
 use crate::error::{Context, Error, Result};
+use crate::node::{declare, noted};
 use crate::output;
 use crate::target::Target;
 
@@ -62,16 +62,28 @@ impl Command {
     }
 }
 
-/// For `disk attach`, which has succeeded whatever becomes of this.
-pub async fn prepare_to_plug(owner: &str, socket: &GuestSocket) {
-    if name_at(&socket.path).is_some()
+/// For `disk attach`, which has succeeded whatever becomes of this. libvirt tells no hook of a disk that is plugged in, so
+/// this does what the hook would. Says whether the socket was for a domain that is running here.
+pub async fn prepare_to_plug(owner: &str, socket: &GuestSocket) -> bool {
+    let prepare = async || -> Result<bool> {
+        let path = Path::new(&socket.path);
+        let Some(xml) = virsh::live_xml(owner)? else { return Ok(false) };
+        // It may have been attached at another host.
+        if noted(path).on("look at", path)?.export.is_none() {
+            return Ok(false);
+        }
+        let domain = Domain::parse(&xml)?;
+        declare_machine(&domain, socket)?;
+        run::add_mark(&domain, &socket.path).await.map(|()| true)
+    };
+    name_at(&socket.path).is_some()
         && rustix::process::geteuid().is_root()
-        && let Err(error) = run::name_if_running_here(owner).await
-    {
-        output::note(format!(
-            "If domain {owner} is running here, a save of it may not be restored until you repeat this command: {error}"
-        ));
-    }
+        && prepare().await.unwrap_or_else(|error| {
+            output::note(format!(
+                "If domain {owner} is running here, repeat this command, or it may not be saved and restored: {error}"
+            ));
+            false
+        })
 }
 
 fn read_xml() -> Result<String> {
@@ -85,21 +97,21 @@ async fn hook(target: &Target, operation: &str, xml: &str) -> Result {
     if operation == "release" {
         let domain = Domain::parse(xml)?;
         let sockets = Running::take(&domain)?.map(|running| running.sockets).unwrap_or_default();
-        let forgotten = run::forget_ids(&domain);
         if !sockets.is_empty() || !domain.disks.is_empty() {
             release::release(&own_node::client(target).await?, &domain, sockets).await?;
         }
-        return forgotten;
+        return Ok(());
     }
     if operation == "reconnect" && xml.contains(SUFFIX) {
-        // For a run that began under 0.2.0, or with no Kelpie disk. Without an id it only can't be restored.
-        let is_named = |it: &Domain| it.marks().is_some() && matches!(run::own_id(it), Ok(Some(_)));
-        if let Some(domain) = Domain::parse(xml).ok().filter(|it| !it.disks.is_empty() && !is_named(it)) {
+        // For a run that began with no Kelpie disk, or whose naming was lost.
+        if let Some(domain) =
+            Domain::parse(xml).ok().filter(|it| !it.disks.is_empty() && it.marks().is_none())
+        {
             let _ = run::name_soon(&domain);
         }
         return Ok(());
     }
-    if !(["migrate", "restore", "start", "started", "stopped"].contains(&operation) && xml.contains(SUFFIX)) {
+    if !(["migrate", "restore", "start", "started"].contains(&operation) && xml.contains(SUFFIX)) {
         return Ok(());
     }
     let domain = Domain::parse(xml)?;
@@ -111,57 +123,56 @@ async fn hook(target: &Target, operation: &str, xml: &str) -> Result {
         "start" => {
             start(&own_node::client(target).await?, &domain).await.inspect_err(|_| target.changes.forget())
         }
-        "started" => started(&domain),
-        "stopped" => match Status::of(&domain)?.filter(Status::is_saving) {
-            Some(status) => save::record(&own_node::client(target).await?, &domain, status.written_at).await,
-            None => Ok(()),
-        },
+        "started" => started(target, &domain).await,
         _ => Ok(()),
     }
 }
 
 /// libvirt follows a failure with a `release`, which undoes whatever this had done.
 async fn start(client: &Client, domain: &Domain<'_>) -> Result {
-    run::forget_ids(domain)?;
-    let (origin, earlier_run) =
-        run::take_announcement(domain)?.map_or((Origin::Boot, None), |it| (it.origin, it.earlier_run));
+    let (origin, earlier_run, word) = run::take_announcement(domain)?
+        .map_or((Origin::Boot, None, None), |it| (it.origin, it.earlier_run, it.word));
     Running { origin, sockets: domain.disks.iter().map(|disk| disk.socket.path.clone()).collect() }
         .store(domain)?;
     let node = client.about().await?.name;
     domain.disks.iter().try_for_each(|disk| folder::prepare_for(Path::new(&disk.socket.path), domain))?;
+    let declare_machines = || domain.disks.iter().try_for_each(|disk| declare_machine(domain, &disk.socket));
     if origin == Origin::Migration {
         arrival::receive(client, domain, earlier_run, &node).await?;
-        return declare_machine(domain);
+        return declare_machines();
     }
     for disk in &domain.disks {
         let outcome = reserve(client, domain, disk, &node).await;
-        let outcome = if origin == Origin::Save {
-            outcome.map_err(|it| save::advise(domain, earlier_run.as_deref(), disk, it))
-        } else {
-            outcome
-        };
+        let outcome =
+            outcome.map_err(|it| if origin == Origin::Save { restore::advise(disk, it) } else { it });
         outcome.doing(format_args!("reserve {} at {node}", disk.name))?;
     }
-    declare_machine(domain)?;
-    if origin == Origin::Save { save::check(client, domain, earlier_run.as_deref()).await } else { Ok(()) }
+    declare_machines()?;
+    if origin == Origin::Save { restore::check(client, domain, &domain.disks, word).await } else { Ok(()) }
 }
 
-fn declare_machine(domain: &Domain) -> Result {
-    let machine = if domain.is_pc { Machine::Pc } else { Machine::Other };
-    let sockets = domain.disks.iter().filter(|disk| disk.socket.protocol == Protocol::Vhost);
-    let mut paths = sockets.map(|disk| Path::new(&disk.socket.path));
-    paths.try_for_each(|path| crate::node::declare(path, machine).on("declare the machine at", path))
+fn declare_machine(domain: &Domain, socket: &GuestSocket) -> Result {
+    let (path, machine) = (Path::new(&socket.path), if domain.is_pc { Machine::Pc } else { Machine::Other });
+    match socket.protocol {
+        Protocol::Vhost => declare(path, machine).on("declare the machine at", path),
+        Protocol::Nbd => Ok(()),
+    }
 }
 
 /// QEMU is there by now. If it is to be given a guest's memory, that guest has yet to run.
-fn started(domain: &Domain) -> Result {
+async fn started(target: &Target, domain: &Domain<'_>) -> Result {
     let status = || Status::of(domain)?.ok_or_else(|| Error::failed("libvirt keeps no status of the domain"));
     match Running::load(domain)?.map(|running| running.origin) {
         Some(Origin::Migration) => arrival::check_no_copy(domain, &status()?),
         Some(Origin::Boot) => {
-            save::check_unannounced(domain, &status()?.pid)?;
+            let disks = restore::unannounced(domain, &status()?.pid)?;
+            if !disks.is_empty() {
+                restore::check(&own_node::client(target).await?, domain, disks, domain.word()).await?;
+            }
             run::name_soon(domain)
         }
+        // An operator's word takes the place of the marks.
+        Some(Origin::Save) if domain.marks().is_none() => run::name_soon(domain),
         Some(Origin::Save) | None => Ok(()),
     }
 }

@@ -3,13 +3,8 @@
 //! libvirt calls `start` alike for a boot, an arrival and a restore, except that `migrate` or `restore` comes first. It
 //! may then give up and say nothing, so a mere note of that call could mislead a later start. Each run therefore has a
 //! random id in its XML, which those two calls put both there and in their note. The pair is good once.
-//!
-//! XML is copied from run to run, by a restore or a `dumpxml`. So an id stands for a run only if it was drawn for that run.
 
-use std::fs::{self, DirBuilder, File};
-use std::io::ErrorKind;
-use std::os::unix::fs::DirBuilderExt;
-use std::path::{Path, PathBuf};
+use std::path::Path;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
@@ -20,8 +15,6 @@ use super::virsh;
 use crate::error::{Context, Error, Result};
 use crate::node::noted;
 
-/// A folder for each running domain, with an empty file for each id, since two commands may name a run at once.
-const OWN_IDS: &str = "/run/kelpie-libvirt/ids";
 /// The command may be run by another hook, for which libvirt is waiting.
 const NAMING_TIMEOUT: Duration = Duration::from_secs(15);
 
@@ -37,8 +30,10 @@ pub enum Origin {
 pub struct Expected {
     id: String,
     pub origin: Origin,
-    /// Unset for a run that began under 0.2.0.
+    /// Unset for a run that was never named.
     pub earlier_run: Option<String>,
+    /// See [`Domain::word`]. The new run's XML doesn't have it.
+    pub word: Option<String>,
 }
 
 impl Note for Expected {
@@ -65,64 +60,45 @@ fn new_id() -> Result<String> {
     Ok(format!("{:032x}", u128::from_ne_bytes(bytes)))
 }
 
-fn own_ids(domain: &Domain) -> PathBuf {
-    Path::new(OWN_IDS).join(&domain.uuid)
-}
-
-fn claim(domain: &Domain, id: String) -> Result<String> {
-    let folder = own_ids(domain);
-    let made = DirBuilder::new().recursive(true).mode(0o700).create(&folder);
-    made.and_then(|()| File::create(folder.join(&id))).on("write in", &folder)?;
-    Ok(id)
-}
-
-/// The id in a running domain's XML, unless that came from another run.
-pub fn own_id(domain: &Domain) -> Result<Option<String>> {
-    let is_well_formed = |id: &String| u128::from_str_radix(id, 16).is_ok();
-    let Some(id) = domain.run().filter(is_well_formed) else { return Ok(None) };
-    let path = own_ids(domain).join(&id);
-    Ok(path.try_exists().on("look for", &path)?.then_some(id))
-}
-
-pub fn forget_ids(domain: &Domain) -> Result {
-    let folder = own_ids(domain);
-    match fs::remove_dir_all(&folder) {
-        Err(error) if error.kind() == ErrorKind::NotFound => Ok(()),
-        outcome => outcome.on("remove", &folder),
-    }
-}
-
-/// Stands for the disk or snapshot that is now served at that place, whatever it is called.
-pub fn mark_of(disk: &Disk) -> Result<Option<u64>> {
-    let path = Path::new(&disk.socket.path);
+/// Stands for the disk or snapshot that is now served at the socket, whatever it is called, and for where the guest has it.
+fn mark(place: &str, socket: &str) -> Result<Option<u64>> {
+    let path = Path::new(socket);
     Ok(noted(path).on("look at", path)?.export.map(|export| {
-        let text =
-            format!("{} {} {}", disk.place, export.reserved.disk.0, export.snapshot.unwrap_or_default());
+        let text = format!("{place} {} {}", export.reserved.disk.0, export.snapshot.unwrap_or_default());
         xxhash_rust::xxh3::xxh3_64(text.as_bytes())
     }))
 }
 
-/// For a run whose XML the hook couldn't change. Later runs of the same guest keep its disks' marks.
-pub fn name_soon(domain: &Domain) -> Result {
-    let marks = domain.disks.iter().map(mark_of).collect::<Result<_>>()?;
-    virsh::name_run_soon(domain, &run_attributes(&claim(domain, new_id()?)?, marks))
+fn present_marks(domain: &Domain) -> Result<Option<Vec<u64>>> {
+    domain.disks.iter().map(|disk| mark(&disk.place, &disk.socket.path)).collect()
 }
 
-/// For a disk that is about to be plugged in, of which libvirt tells no hook. The run may have begun with none of Kelpie's.
-pub async fn name_if_running_here(uuid: &str) -> Result {
-    let Some(xml) = virsh::live_xml(uuid)? else { return Ok(()) };
-    let domain = Domain::parse(&xml)?;
-    if own_id(&domain)?.is_some() {
-        return Ok(());
-    }
-    let attributes = run_attributes(&claim(&domain, new_id()?)?, domain.marks());
-    let naming = tokio::time::timeout(NAMING_TIMEOUT, virsh::name_run(&domain, &attributes));
+/// Whether the guest booted with this disk at its place, or was given it at its path. With no marks, it may have.
+pub fn has_had(domain: &Domain, Disk { place, socket, .. }: &Disk) -> Result<bool> {
+    let Some(marks) = domain.marks() else { return Ok(true) };
+    let either = [mark(place, &socket.path)?, mark(&socket.path, &socket.path)?];
+    Ok(either.iter().flatten().any(|mark| marks.contains(mark)))
+}
+
+/// For a run whose XML the hook couldn't change. Later runs of the same guest keep its disks' marks.
+pub fn name_soon(domain: &Domain) -> Result {
+    virsh::name_run_soon(domain, &run_attributes(&new_id()?, present_marks(domain)?))
+}
+
+/// For a disk that is about to be plugged in. It has no place yet, so it goes by its path.
+pub async fn add_mark(domain: &Domain<'_>, socket: &str) -> Result {
+    let mut marks =
+        domain.marks().map_or_else(|| present_marks(domain), |it| Ok(Some(it)))?.unwrap_or_default();
+    let Some(new) = mark(socket, socket)?.filter(|new| !marks.contains(new)) else { return Ok(()) };
+    marks.push(new);
+    let attributes = run_attributes(&new_id()?, Some(marks));
+    let naming = tokio::time::timeout(NAMING_TIMEOUT, virsh::name_run(domain, &attributes));
     naming.await.map_err(|_| Error::failed("libvirtd doesn't answer"))?
 }
 
 /// Gives the XML that libvirt is to go on with.
 pub fn announce(domain: &Domain, origin: Origin) -> Result<String> {
-    let expected = Expected { id: new_id()?, origin, earlier_run: domain.run() };
+    let expected = Expected { id: new_id()?, origin, earlier_run: domain.run(), word: domain.word() };
     expected.store(domain)?;
     // A source asks for each disk that it is to copy by its own alias, so no Kelpie disk is then copied onto itself.
     Ok(domain.for_run(&expected.id, origin == Origin::Migration))
@@ -137,6 +113,5 @@ pub fn take_announcement(domain: &Domain) -> Result<Option<Expected>> {
     if was_offline || domain.run().as_ref() != Some(&expected.id) {
         return Ok(None);
     }
-    claim(domain, expected.id.clone())?;
     Ok(Some(expected))
 }

@@ -3,7 +3,6 @@
 use std::io::ErrorKind;
 use std::path::Path;
 use std::process::Stdio;
-use std::time::SystemTime;
 
 use roxmltree::Document;
 
@@ -105,9 +104,6 @@ pub fn definition_of(domain: &Domain) -> Result<Option<String>> {
 /// What libvirt is doing to a domain, which it tells no hook. It is there from `started` until `stopped`.
 pub struct Status {
     pub pid: String,
-    /// libvirt writes it as a save begins, and not again before the image is finished.
-    pub written_at: SystemTime,
-    job: String,
     flags: String,
 }
 
@@ -120,17 +116,10 @@ impl Status {
         let document = Document::parse(&head).on("parse", &path)?;
         let root = document.root_element();
         let job = root.children().find(|it| it.has_tag_name("job"));
-        let of_job = |name| job.and_then(|job| job.attribute(name)).unwrap_or_default().into();
         Ok(Some(Self {
             pid: root.attribute("pid").unwrap_or_default().into(),
-            written_at: path.metadata().and_then(|it| it.modified()).on("look at", &path)?,
-            job: of_job("async"),
-            flags: of_job("flags"),
+            flags: job.and_then(|job| job.attribute("flags")).unwrap_or_default().into(),
         }))
-    }
-
-    pub fn is_saving(&self) -> bool {
-        self.job == "save"
     }
 
     pub fn may_copy_storage(&self) -> bool {

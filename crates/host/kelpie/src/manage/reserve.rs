@@ -27,10 +27,10 @@ enum MachineKind {
 
 #[derive(clap::Args)]
 struct Socket {
-    /// Also serve this reservation over NBD at this Unix socket on the node
+    /// Serve this reservation only at this Unix socket on the node, over NBD
     #[arg(long, value_name = "PATH", conflicts_with = "vhost")]
     socket: Option<String>,
-    /// Also serve this reservation over vhost-user at this Unix socket on the node
+    /// Serve this reservation only at this Unix socket on the node, over vhost-user
     #[arg(long, value_name = "PATH")]
     vhost: Option<String>,
     /// What the vhost-user guest is; without it, QEMU can't save or migrate the guest [default: as last given for this
@@ -80,6 +80,10 @@ pub struct Migrate {
     to: String,
     #[command(flatten)]
     socket: Socket,
+    /// Your word that you end the source before it can run again, and copy no storage; needed over NBD, and unless the
+    /// guest is a PC
+    #[arg(long)]
+    managed: bool,
 }
 
 #[derive(clap::Args)]
@@ -114,13 +118,14 @@ impl Attach {
             force,
         };
         show_grant(&name, client.reserve(&name, command).await?, output)?;
-        if is_undeclared && !output.json {
+        let is_prepared = match owner.zip(socket) {
+            Some((owner, socket)) => crate::libvirt::prepare_to_plug(&owner, &socket).await,
+            None => false,
+        };
+        if is_undeclared && !is_prepared && !output.json {
             note(
                 "QEMU will refuse to save or migrate this guest, unless this socket is given --machine before QEMU connects.",
             );
-        }
-        if let Some((owner, socket)) = owner.zip(socket) {
-            crate::libvirt::prepare_to_plug(&owner, &socket).await;
         }
         Ok(())
     }
@@ -130,6 +135,7 @@ impl Migrate {
     pub async fn run(self, client: &Client, output: Output) -> Result {
         let command = ReservationCommand::Migrate {
             to: self.to,
+            managed: self.managed,
             machine: self.socket.machine(),
             socket: self.socket.chosen(),
         };

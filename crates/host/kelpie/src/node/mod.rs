@@ -26,7 +26,7 @@ use tokio::signal::unix::{SignalKind, signal};
 
 pub use settings::{Flags, VHOST_DIR_HAS_GONE, cores, drive_name};
 
-pub use sockets::{declare, noted};
+pub use sockets::{Arriving, declare, noted};
 
 use self::claims::{Claims, FrontEnds};
 use self::joining::Joining;

@@ -105,7 +105,10 @@ impl Upgraded {
                 }
             } else if reservation["migrating_to"].is_null() {
                 cluster.try_run(&format!("disk delete {disk}")).exits(1);
-                assert_same(&cluster.connect(node, export).read_all(), image, disk);
+                // Before 0.4.0, a part with a socket had a name too.
+                if !kelpie_node_api::is_for_socket(export) {
+                    assert_same(&cluster.connect(node, export).read_all(), image, disk);
+                }
             }
             if let Some(path) = reservation["socket"].as_str() {
                 let mut client = eventually("a VM's socket", || Client::connect_unix(Path::new(path), ""));

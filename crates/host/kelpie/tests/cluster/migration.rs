@@ -225,6 +225,48 @@ fn an_nbd_guest_is_told_of_growth_only_after_its_migration_even_if_it_is_idle() 
     cluster.connect(DESTINATION, &export).write(7 * MIB, &pattern(BLOCK)).unwrap();
 }
 
+/// Bugs 1727 and 1801.
+#[test]
+fn a_second_part_needs_a_stamp_or_the_callers_word() {
+    let (mut cluster, top) = (Cluster::plan(3, &[]), tempfile::tempdir().unwrap());
+    [SOURCE, DESTINATION]
+        .into_iter()
+        .for_each(|node| cluster.set_flag(node, "socket-dir", top.path().display()));
+    let cluster = cluster.launch();
+    cluster.run("disk create vm --size 4M");
+    let at = |flags: &str, node: usize| flags.replace("PATH", &format!("{}/{node}", top.path().display()));
+    let parts = || cluster.run("disk show vm")["reservation"]["nodes"].as_array().unwrap().len();
+    for (source, destination, needs_word) in [
+        ("", "", true),
+        ("--socket PATH", "--socket PATH", true),
+        ("--socket PATH", "--vhost PATH --machine pc", true),
+        ("--vhost PATH --machine pc", "--socket PATH", true),
+        ("--vhost PATH --machine pc", "", true),
+        ("--vhost PATH --machine other", "--vhost PATH", true),
+        ("--vhost PATH", "--vhost PATH", true),
+        ("--vhost PATH", "--vhost PATH --machine pc", false),
+        ("--vhost PATH --machine pc", "--vhost PATH", false),
+    ] {
+        cluster.attach("vm", SOURCE, &format!("--force --owner vm {}", at(source, SOURCE)));
+        let line = format!("disk migrate vm --to n1 {}", at(destination, DESTINATION));
+        if needs_word {
+            cluster.try_run(&line).exits(1).says("--managed");
+            assert_eq!(parts(), 1, "{line}");
+            cluster.run(&format!("{line} --managed"));
+        }
+        // The word isn't kept.
+        cluster.try_run(&line).exits(needs_word.into());
+        assert_eq!(parts(), 2, "{line}");
+    }
+    for node in [SOURCE, DESTINATION] {
+        let line = format!("disk attach vm --node n{node} --owner vm {}", at("--socket PATH", node));
+        cluster.try_run(&line).exits(1).says("detach one of the two");
+    }
+    cluster.run("disk detach vm --node n1");
+    cluster.attach("vm", SOURCE, &at("--owner vm --socket PATH", SOURCE));
+}
+
+/// On a word that the test then breaks.
 fn connect_at_both_nodes() -> (Cluster, [Client; 2]) {
     let cluster = Cluster::start(3);
     cluster.run("disk create vm --size 4M");
@@ -244,7 +286,7 @@ fn a_copy_of_a_disk_onto_itself_undoes_no_write() {
     assert!(destination.read(0, BLOCK).unwrap() == written, "the copy has undone a write");
 }
 
-// Known issue: bug 1727.
+// Known issue: bug 1801.
 #[test]
 #[should_panic(expected = "a guest with a stale cache was served")]
 fn an_nbd_destination_is_refused_once_its_source_has_run_on_and_written() {

@@ -59,7 +59,7 @@ fn force_out(cluster: &mut Cluster, flags: &str) -> (String, Client, Image) {
 
 /// The command goes through that node, which is sure to know of itself.
 fn migrate_to(cluster: &Cluster, node: usize) -> String {
-    cluster.via(node, &format!("disk migrate vm --to n{node}"))["export"].as_str().unwrap().into()
+    cluster.via(node, &format!("disk migrate vm --to n{node} --managed"))["export"].as_str().unwrap().into()
 }
 
 #[test]
@@ -138,7 +138,7 @@ fn a_node_that_was_detached_by_force_gets_a_new_export_and_never_serves_the_old(
     let mut cluster = Cluster::start(5);
     let (old, mut new, mut image) = force_out(&mut cluster, "--owner uuid");
     cluster.revive(&[0]);
-    for line in ["detach vm --node n0", "migrate vm --to n2", "detach vm --node n2"] {
+    for line in ["detach vm --node n0", "migrate vm --to n2 --managed", "detach vm --node n2"] {
         cluster.run(&format!("disk {line}"));
     }
     cluster.try_run("disk attach vm --node n0 --owner uuid").exits(1);

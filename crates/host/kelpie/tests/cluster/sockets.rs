@@ -362,7 +362,7 @@ fn a_process_gets_a_later_reservation_through_its_vhost_socket_only_after_a_plai
         if !has_left && !end.contains("--force") {
             // Only a migration's part ends without force under a QEMU that is connected.
             cluster.try_run(end).exits(1);
-            cluster.run("disk migrate vm --to n1");
+            cluster.run("disk migrate vm --to n1 --managed");
         }
         cluster.run(end);
         cluster.attach("vm", 0, &flags);
@@ -549,7 +549,7 @@ fn a_snapshots_socket_ends_with_its_token_once_no_vm_has_it_even_after_a_restart
     use crate::access::{issue, with_token};
     let (mut cluster, top) = start();
     let [unused, used, operators] =
-        ["unused", "used", "operators"].map(|name| top.path().join("sockets").join(name));
+        ["vm-unused", "vm-used", "operators"].map(|name| top.path().join("sockets").join(name));
     let give = |path: &Path| format!("disk attach vm@then --node n0 --socket {}", path.display());
     let token = issue(&cluster, "shop --role disk-manager --prefix v");
     cluster.run("snapshot create vm@then");
@@ -667,6 +667,40 @@ fn an_idle_qemu_keeps_its_disk_and_its_snapshot_after_its_nodes_restart() {
     cluster.try_run("disk detach vm --node n0").exits(1).says("client on node n0");
     drop(guests);
     cluster.run("disk detach vm --node n0");
+}
+
+/// Bug 1727. A node in a container can't tell that the VM is still there.
+#[test]
+fn a_part_has_a_socket_or_a_name_and_not_both() {
+    let (cluster, top) = start();
+    let (path, port) = (top.path().join("sockets/vm"), top.path().join("nbd/all"));
+    for export in [attach(&cluster, &path, "--owner vm"), cluster.attach("vm", 0, "--owner vm")] {
+        let refusal = Client::connect_unix(&port, &export).err().expect("a tool got in by the VM's name");
+        assert!(refusal.contains("only at its own path"), "{refusal}");
+        Client::connect_unix(&path, &export).unwrap().read(0, BLOCK).unwrap();
+    }
+
+    cluster.run("disk detach vm --node n0");
+    let name = cluster.attach("vm", 0, "--owner vm");
+    for command in ["attach vm --owner vm --node n0", "migrate vm --to n0"] {
+        cluster.try_run(&format!("disk {command} --socket {}", path.display())).exits(1).says("disk detach");
+    }
+    Client::connect_unix(&port, &name).unwrap().read(0, BLOCK).unwrap();
+    cluster.run("disk detach vm --node n0");
+    attach(&cluster, &path, "--owner vm");
+    assert!(Client::connect_unix(&port, &name).is_err());
+}
+
+// Known issue: bug 1727.
+#[test]
+#[should_panic(expected = "a guest with a stale cache was served")]
+fn a_vm_with_no_socket_is_refused_once_a_tool_has_written_by_its_name() {
+    let (cluster, _top) = start();
+    let name = cluster.attach("vm", 1, "");
+    cluster.connect(1, &name).read(0, BLOCK).unwrap();
+    cluster.connect(1, &name).write(0, &pattern(SECTOR)).unwrap();
+    let written = cluster.try_connect(1, &name).map(|mut guest| guest.write(0, &[0; BLOCK]));
+    assert!(written != Ok(Ok(())), "a guest with a stale cache was served");
 }
 
 /// Bug 2647.

@@ -253,7 +253,7 @@ fn a_tenant_cannot_take_the_path_of_anothers_stopped_vm() {
     let (_, reply) = shop.caller(&shop.token).call("POST", "/v1/node/arrivals", &arrival);
     assert!(reply.to_string().contains("your own disk's name"), "{reply}");
 
-    shop.run(&format!("disk migrate shop-a --to n0 --socket {sockets}/shop-a.kelpie")).exits(0);
+    shop.run(&format!("disk migrate shop-a --to n0 --managed --socket {sockets}/shop-a.kelpie")).exits(0);
     shop.run(&format!("disk attach shop-a@s --node n0 --socket {sockets}/shop-a@s.kelpie")).exits(0);
     shop.cluster.run("disk create bank --size 1M");
     shop.cluster.attach("bank", 0, &format!("--socket {sockets}/bank.kelpie"));
@@ -288,13 +288,27 @@ fn a_customer_cannot_close_a_snapshots_socket_by_its_name_from_before_a_hand_ove
     assert!(vm.read(0, 512).is_err());
 }
 
-// Known issue: bug 2488.
+/// Bug 2488.
 #[test]
-#[should_panic(expected = "a tenant took another's path")]
 fn nor_one_that_names_no_disk_and_is_yet_to_be_attached() {
     let (shop, sockets) = shop_with_sockets();
-    let outcome = shop.run(&format!("disk attach shop-a --node n0 --socket {sockets}/vm7.sock"));
-    assert_ne!(outcome.code, Some(0), "a tenant took another's path");
+    shop.cluster.shell(&format!("mkdir {sockets}/vm7 {sockets}/shop-vm; ln -s vm7 {sockets}/shop-link"));
+    let attach = |name: &str, path: &str| {
+        shop.run(&format!("disk attach {name} --node n0 --owner vm --socket {sockets}/{path}"))
+    };
+    for name in ["shop-a", "shop-a@s"] {
+        for path in ["vm7.sock", "vm7/vda.sock", "vm7/shop-a.sock", "shop-link/vda.sock"] {
+            let outcome = attach(name, path);
+            assert_ne!(outcome.code, Some(0), "a tenant took another's path");
+            outcome.says("with the token's prefix");
+        }
+        for path in ["shop-vm/NAME.sock", "NAME.sock", "vm7/NAME.kelpie"] {
+            attach(name, &path.replace("NAME", name)).exits(0);
+        }
+    }
+    // As one that it had before the upgrade.
+    shop.cluster.attach("shop-a", 0, &format!("--owner vm --socket {sockets}/vm7/vda.sock"));
+    attach("shop-a", "vm7/vda.sock").exits(0);
 }
 
 #[test]

@@ -139,7 +139,7 @@ impl Scheduler<'_, '_> {
         let node = self.recorder.pick_gateway_for(&mut self.rng, Some(&source.node.name), wants_vhost);
         let (id, socket, flag) = self.new_part(&node, wants_vhost);
         // Earlier sources at that node are still on, and must not pass for the new VM.
-        let line = format!("disk migrate {} --to {}{flag}", volume.name, node.name);
+        let line = format!("disk migrate {} --to {} --managed{flag}", volume.name, node.name);
         let (verdict, Command { span, .. }, output) = self.command(&line, &node);
         match verdict {
             Verdict::Done(_) => {}

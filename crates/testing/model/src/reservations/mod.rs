@@ -3,8 +3,10 @@
 //! | For                                               | See       |
 //! |---------------------------------------------------|-----------|
 //! | tokens, one-way migrations and relays' ids        | `parts`   |
+//! | who else may write under a guest's caches         | `caches`  |
 //! | a relay's writes, sent again on a new connection  | `resends` |
 
+mod caches;
 mod parts;
 mod resends;
 
@@ -28,6 +30,12 @@ pub enum Rule {
     NamedOnce,
     /// A request to be named counts however late it comes.
     NamedInOrder,
+    /// A second part needs neither a stamp nor the caller's word.
+    StampOrWord,
+    /// The name of a part with a socket is given out.
+    SocketHidesName,
+    /// A part whose name has been given out can be given a socket.
+    NamedPartGetsNoSocket,
     /// A relay sends overlapping writes again one after another, each with its own data.
     NewestData,
     /// It sends each again by itself, less the sectors that a later one covers.
@@ -42,6 +50,8 @@ pub enum Rule {
 pub enum Scenario {
     /// The operator gives this many commands after the first `attach`, and starts this many QEMUs.
     Parts { name: &'static str, commands: u8, clients: usize, has_relays: bool },
+    /// The operator gives this many commands, for a guest of any kind.
+    Caches { commands: u8 },
     /// The guest makes this many writes to two blocks, and the relay loses this many connections.
     Resends { writes: u8, breaks: u8 },
 }
@@ -50,6 +60,7 @@ impl Scenario {
     pub fn name(&self) -> &'static str {
         match self {
             Self::Parts { name, .. } => name,
+            Self::Caches { .. } => "caches",
             Self::Resends { .. } => "resends",
         }
     }
@@ -57,10 +68,11 @@ impl Scenario {
 
 const TOKENS: Scenario = Scenario::Parts { name: "tokens", commands: 4, clients: 2, has_relays: false };
 const RELAYS: Scenario = Scenario::Parts { name: "relays", commands: 1, clients: 2, has_relays: true };
+const CACHES: Scenario = Scenario::Caches { commands: 4 };
 const RESENDS: Scenario = Scenario::Resends { writes: 3, breaks: 2 };
 
 /// Checked by the tests.
-pub const QUICK: &[Scenario] = &[TOKENS, RELAYS, RESENDS];
+pub const QUICK: &[Scenario] = &[TOKENS, RELAYS, CACHES, RESENDS];
 
 /// Too big for the tests.
 pub const DEEP: &[Scenario] =
@@ -75,6 +87,9 @@ pub const NEEDED: &[(Rule, Scenario)] = &[
     (Rule::LatestRelay, RELAYS),
     (Rule::NamedOnce, RELAYS),
     (Rule::NamedInOrder, RELAYS),
+    (Rule::StampOrWord, CACHES),
+    (Rule::SocketHidesName, CACHES),
+    (Rule::NamedPartGetsNoSocket, CACHES),
     (Rule::NewestData, RESENDS),
     (Rule::MergeResends, RESENDS),
     (Rule::AnswerInOrder, RESENDS),
@@ -87,6 +102,7 @@ pub fn explore(scenario: Scenario, without: Option<Rule>, search: Search) -> Rep
         Scenario::Parts { commands, clients, has_relays, .. } => {
             check(parts::Parts { commands, clients, has_relays, without }, search)
         }
+        Scenario::Caches { commands } => check(caches::Caches { commands, without }, search),
         Scenario::Resends { writes, breaks } => check(resends::Resends { writes, breaks, without }, search),
     }
 }

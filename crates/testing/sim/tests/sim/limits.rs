@@ -79,8 +79,10 @@ fn a_restart_of_the_gateway_does_not_refill_the_burst() {
 #[test]
 fn a_migration_does_not_refill_the_burst() {
     expect_no_refill_for_a_vm(async |cluster, _| {
-        let (server, command) =
-            (cluster.server(1), ReservationCommand::Migrate { to: "n1".into(), socket: None, machine: None });
+        let (server, command) = (
+            cluster.server(1),
+            ReservationCommand::Migrate { to: "n1".into(), socket: None, machine: None, managed: true },
+        );
         let part =
             server.call(async |node| node.reserve("disk", command, node.ticket("disk").await?).await).await;
         let guest = server.open(&part.unwrap().unwrap().unwrap().export).await.unwrap();

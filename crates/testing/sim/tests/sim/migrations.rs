@@ -84,11 +84,10 @@ fn a_destination_reads_for_itself_once_a_source_that_loses_large_messages_is_dow
     }
 }
 
-// Known issue: bug 2547.
+/// Bug 2547.
 #[test]
-#[should_panic(expected = "a host in maintenance is suspected")]
-fn a_host_in_maintenance_does_not_block_an_arrival_from_an_old_node() {
-    Cluster::simulate(1, Layout { newest_format: 11, older_nodes: 1, ..Layout::of(5) }, async |cluster| {
+fn a_silent_host_is_taken_for_an_arrivals_source_only_if_the_disks_own_node_has_not_denied_it() {
+    Cluster::simulate(1, Layout::of(5), async |cluster| {
         create_vm(&cluster).await;
         let refusal = async |run: Option<&str>| {
             let socket = GuestSocket { protocol: Protocol::Nbd, path: "/vm.kelpie".into() };
@@ -96,19 +95,22 @@ fn a_host_in_maintenance_does_not_block_an_arrival_from_an_old_node() {
             let arrival = Arrival { domain: "1".into(), run: run.map(Into::into), disks };
             cluster.server(1).call(async |node| node.receive(arrival, None).await).await.unwrap().unwrap_err()
         };
-        let suspicion = Error::from(Refusal::NodeSilent { node: "n4".into() });
         cluster.machine(4).kill();
         cluster.sleep(secs(30)).await;
-        assert_eq!(refusal(None).await, suspicion);
-        let command = ClusterCommand::Maintenance { node: "n4".into(), on: true };
+        assert!(
+            matches!(refusal(None).await, Error::Refused(Refusal::Unsafe { .. })),
+            "a bystander is suspected"
+        );
+
+        // It may have a VM that was replaced meanwhile, so maintenance acquits nobody.
+        cluster.machine(0).kill();
+        let command = ClusterCommand::Maintenance { node: "n0".into(), on: true };
+        cluster.sleep(secs(30)).await;
         cluster.server(1).call(async |node| node.administer(command, u64::MAX).await).await.unwrap().unwrap();
         cluster.sleep(secs(5)).await;
-        assert_eq!(refusal(Some("2")).await, suspicion);
-        // On this, the hook goes by names.
-        assert!(
-            matches!(refusal(None).await, Error::Refused(Refusal::NotReady { .. })),
-            "a host in maintenance is suspected"
-        );
+        for run in [None, Some("2")] {
+            assert_eq!(refusal(run).await, Refusal::NodeSilent { node: "n0".into() }.into());
+        }
     });
 }
 

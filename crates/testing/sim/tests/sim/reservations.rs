@@ -33,7 +33,7 @@ pub fn attach(node: usize, outage: OutagePolicy, path: Option<&str>) -> Reservat
 }
 
 pub fn migrate(node: usize) -> ReservationCommand {
-    ReservationCommand::Migrate { to: format!("n{node}"), socket: None, machine: None }
+    ReservationCommand::Migrate { to: format!("n{node}"), socket: None, machine: None, managed: true }
 }
 
 pub fn detach(node: usize) -> ReservationCommand {

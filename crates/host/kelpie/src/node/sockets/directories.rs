@@ -8,6 +8,7 @@ use std::os::unix::net::SocketAddr;
 use std::path::{Component, Path, PathBuf};
 
 use kelpie_nbd::Endpoint;
+use kelpie_node_api::name_at;
 
 use super::SocketError;
 use super::note::noted_socket;
@@ -58,6 +59,13 @@ impl Directories {
         }
         let real = parent.join(name);
         SocketAddr::from_pathname(&real).map(|_| real).map_err(|_| SocketError::TooLong)
+    }
+
+    /// See [`kelpie_node_api::Listeners::claimant`]. The path has been resolved.
+    pub(super) fn claimant(&self, real: &Path) -> String {
+        let is_a_vms = |folder: &&Path| !self.dedicated.iter().chain(&self.shared).any(|top| top == folder);
+        let entry = real.parent().filter(is_a_vms).unwrap_or(real).file_name().unwrap_or_default();
+        name_at(&real.to_string_lossy()).unwrap_or(&entry.to_string_lossy()).into()
     }
 
     /// How the paths of spare notes begin. They must outlast the removal of a VM's folder.

@@ -5,6 +5,7 @@
 //! Each has a `note` beside it, so that it is back before the node has joined its
 //! cluster, and so that a replaced VM's `process` can't come back through it.
 
+mod arriving;
 mod directories;
 mod note;
 mod process;
@@ -28,6 +29,7 @@ use kelpie_vhost::{Launcher, declaration};
 use tokio::sync::{Semaphore, watch};
 use tracing::{info, warn};
 
+pub use self::arriving::Arriving;
 pub use self::directories::Directories;
 use self::note::{Note, Service};
 pub use self::note::{declare, noted};
@@ -278,6 +280,16 @@ impl Listeners for Sockets {
 
     fn has_qemu(&self, export: &str) -> bool {
         self.by_path.borrow().values().any(|socket| socket.has_qemu(export))
+    }
+
+    fn claimant(&self, socket: &GuestSocket) -> Option<String> {
+        Some(self.directories.claimant(&self.directories.resolve(Path::new(&socket.path)).ok()?))
+    }
+
+    fn is_arriving(&self, domain: &str, socket: &GuestSocket) -> bool {
+        self.directories
+            .resolve(Path::new(&socket.path))
+            .is_ok_and(|path| Arriving::is_announced(&path, domain))
     }
 
     fn leaving(&self, domain: String, run: Option<String>) -> Leaving<'_> {

@@ -79,15 +79,12 @@ pub struct NotedRelay {
 pub struct Noted {
     pub export: Option<SocketExport>,
     pub is_in_use: bool,
-    /// The last process to use the path may have been given something else than `export`. It needn't be running.
-    pub has_outcast: bool,
 }
 
 /// For root, which isn't the note's owner.
 pub fn noted(socket: &Path) -> io::Result<Noted> {
     let note = Note::read_as_root(socket)?;
     Ok(Noted {
-        has_outcast: fs::exists(beside(socket, OUTCAST_SUFFIX))?,
         is_in_use: note.iter().flat_map(|note| &note.clients).any(|client| !client.has_finished),
         export: note.and_then(|note| SocketExport::parse(&note.service?.export)),
     })
@@ -104,11 +101,11 @@ pub fn note_path(socket: &Path) -> PathBuf {
     beside(socket, SUFFIX)
 }
 
-fn beside(socket: &Path, suffix: &str) -> PathBuf {
+pub fn beside(socket: &Path, suffix: &str) -> PathBuf {
     socket.with_file_name(format!(".{}{suffix}", socket.file_name().unwrap_or_default().display()))
 }
 
-/// See [`Noted::has_outcast`].
+/// Tells the hook of 0.3.0, which records saves, that the path's last process may have been given another export.
 pub fn mark_outcast(socket: &Path) -> io::Result<()> {
     open(&beside(socket, OUTCAST_SUFFIX), File::options().write(true).create(true)).map(drop)
 }
@@ -259,7 +256,7 @@ fn overwrite(file: &impl FileExt, old_length: usize, text: &[u8]) -> io::Result<
     file.write_all_at(start, 0)
 }
 
-fn open_unfollowed(path: &Path, options: &mut fs::OpenOptions) -> io::Result<File> {
+pub fn open_unfollowed(path: &Path, options: &mut fs::OpenOptions) -> io::Result<File> {
     let flags = OFlags::NOFOLLOW | OFlags::NONBLOCK;
     options.mode(0o600).custom_flags(flags.bits().cast_signed()).open(path)
 }

@@ -84,9 +84,10 @@ impl FrontEnd {
     fn reserve_as(self, id: &str, cluster: &Cluster, node: usize, command: &str) -> String {
         let path = socket_path(cluster, node).with_file_name(format!("{id}.sock"));
         let (path, (host, port)) = (path.display(), cluster.flag(node, "nbd").split_once(':').unwrap());
+        let word = if command.starts_with("disk migrate") { "--managed" } else { "" };
         let grant = cluster.run(&match self {
-            Self::Nbd => command.into(),
-            Self::NbdSocket => format!("{command} --socket {path}"),
+            Self::Nbd => format!("{command} {word}"),
+            Self::NbdSocket => format!("{command} {word} --socket {path}"),
             Self::Vhost => format!("{command} --vhost {path} --machine pc"),
         });
         let export = grant["export"].as_str().unwrap();

@@ -259,7 +259,10 @@ impl Cluster {
     /// Gives a node a part in a reservation, and returns its export.
     #[track_caller]
     pub fn migrate(&self, disk: &str, node: usize, flags: &str) -> String {
-        self.run(&format!("disk migrate {disk} --to n{node} {flags}"))["export"].as_str().unwrap().into()
+        self.run(&format!("disk migrate {disk} --to n{node} --managed {flags}"))["export"]
+            .as_str()
+            .unwrap()
+            .into()
     }
 
     /// Connects as a new VM, by a reservation that ends any earlier one.

@@ -52,7 +52,7 @@ fn a_replaced_vm_cannot_migrate_to_its_disk() {
     hosts.assert_reserved_at(&[2]);
 }
 
-/// Bug 1803. The first run has no id, like one that began under 0.2.0.
+/// Bug 1803. The first run has no id.
 #[test]
 fn a_vm_keeps_its_disks_and_its_snapshot_whatever_becomes_of_their_names() {
     let Some(hosts) = Hosts::start() else { return };
@@ -120,34 +120,37 @@ fn a_hosts_token_gets_a_disk_only_if_its_source_or_a_manager_agrees() {
     hosts.virsh(0, &hosts.migration_to(1));
     hosts.console(1).expect("private").write("moved");
 
-    for line in ["create other --size 1M", "attach other --node n0", "migrate other --to n1"] {
+    for line in ["create other --size 1M", "attach other --node n0", "migrate other --to n1 --managed"] {
         hosts.cluster.run(&format!("disk {line}"));
     }
-    as_host("disk migrate other --to n1").exits(0);
+    as_host("disk migrate other --to n1 --managed").exits(0);
 }
 
-// Known issue: bug 2625.
+/// Bug 2625.
 #[test]
-#[should_panic(expected = "the source agreed with a host that it isn't sending to")]
 fn a_host_that_knows_a_runs_id_gets_nothing_while_the_domain_is_sent_to_another() {
-    const FAILURE: &str = "the source agreed with a host that it isn't sending to";
-    let Some(hosts) = Hosts::start() else { panic!("SKIPPED, where otherwise {FAILURE}") };
+    let Some(hosts) = Hosts::start() else { return };
     let token = crate::access::issue(&hosts.cluster, "n2 --role vm-host");
     hosts.define(0, "web1", 1);
     hosts.boot(0);
     // As it would have been told in a migration that was called off.
     let xml = hosts.virsh(0, "dumpxml web1");
     let run = &xml.split_once("<kelpie:run").unwrap().1.split_once(" id=").unwrap().1[1..33];
-    let arrival = serde_json::json!({"domain": hosts.virsh(0, "domuuid web1"), "run": run, "disks": []});
+    let socket = serde_json::json!({"protocol": "nbd", "path": hosts.cluster.path("data.kelpie")});
+    let data = serde_json::json!({"place": "vdb", "name": "data", "socket": socket});
+    let arrivals = [vec![], vec![data]].map(
+        |disks| serde_json::json!({"domain": hosts.virsh(0, "domuuid web1"), "run": run, "disks": disks}),
+    );
     let secret = std::fs::read(hosts.cluster.path("secret")).unwrap();
     let caller = kelpie_stub_node::Caller::new(hosts.cluster.flag(2, "api"), &secret).with_token(&token);
-    let is_agreed = || caller.call("POST", "/v1/node/arrivals", &arrival.to_string()).0 == 200;
+    let is_agreed =
+        || arrivals.iter().any(|it| caller.call("POST", "/v1/node/arrivals", &it.to_string()).0 != 403);
     assert!(!is_agreed());
 
     hosts.virsh(0, "migrate-setspeed web1 1");
     hosts.shell(0, &format!("virsh {} --live >/dev/null 2>&1 &", hosts.migration_to(1)));
     until("the migration", || hosts.virsh(0, "domjobinfo web1 --rawstats"), |it| it.contains("operation: 5"));
-    assert!(!is_agreed(), "{FAILURE}");
+    assert!(!is_agreed(), "the source agreed with a host that it isn't sending to");
 }
 
 /// Bug 1997.
@@ -203,7 +206,7 @@ fn a_vm_whose_disk_has_another_owner_is_told_so_and_migrates_once_that_is_mended
     hosts.cluster.run("disk create extra --size 1M");
     hosts.define(0, "web1", 1);
     hosts.virsh(0, "start web1");
-    hosts.plug_in("extra", "vdd", "web1");
+    hosts.plug_in("extra", "vdd", "web1 --machine pc");
     hosts.try_virsh(0, &hosts.migration_to(1)).exits(1).says("with another owner than the domain's UUID");
     let is_unplugged = || {
         hosts.try_virsh(0, "detach-disk web1 vdd");

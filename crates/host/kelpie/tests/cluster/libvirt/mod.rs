@@ -3,7 +3,6 @@
 mod arrivals;
 mod growth;
 mod hook;
-mod old_nodes;
 mod saves;
 
 use std::io::{BufRead, BufReader, Write};
@@ -163,7 +162,7 @@ impl Hosts {
     fn plug_in(&self, disk: &str, device: &str, owner: &str) {
         let socket = format!("{}/sockets/web1/{disk}.kelpie", self.folder.path().display());
         let script = format!(
-            r#"kelpie disk attach {disk} --node n0 --owner {owner} --vhost {socket} --machine pc
+            r#"kelpie disk attach {disk} --node n0 --owner {owner} --vhost {socket}
             echo "<disk type='vhostuser'><driver type='raw'/><source type='unix' path='{socket}'/>
                   <target dev='{device}' bus='virtio'/></disk>" >/run/disk.xml
             virsh attach-device web1 /run/disk.xml"#
@@ -201,6 +200,14 @@ impl Hosts {
             assert!(nodes.eq(hosts.iter().map(|host| format!("n{host}"))), "{shown}");
         }
     }
+}
+
+/// For [`Hosts::define_as`]: every disk is a vhost-user one, so the domain can be restored.
+fn over_vhost(xml: String) -> String {
+    let words = xml.split_whitespace().collect::<Vec<_>>().join(" ");
+    (words.replace("<disk type='network'>", "<disk type='vhostuser'>").replace("<readonly/>", ""))
+        .replace("<source protocol='nbd'> <host transport='unix' socket=", "<source type='unix' path=")
+        .replace(".kelpie'/></source>", ".kelpie'/>")
 }
 
 impl Drop for Hosts {
@@ -270,6 +277,9 @@ fn a_domain_starts_migrates_is_saved_and_stops_with_no_kelpie_command() {
         hosts.assert_reserved_at(&[to]);
     }
 
+    hosts.virsh(0, "destroy web1");
+    hosts.define_as(0, "web1", 1, over_vhost);
+    hosts.boot(0).expect("back");
     hosts.virsh(0, "managedsave web1");
     hosts.assert_reserved_at(&[]);
     hosts.virsh(0, "start web1");
@@ -297,7 +307,10 @@ fn a_second_start_is_refused_and_releases_nothing() {
     hosts.virsh(0, &format!("{} --offline --persistent", hosts.migration_to(1)));
     assert_refused(1, "web1");
     // What a migration leaves if its destination's host fails.
-    hosts.cluster.run("disk migrate web1 --to n1");
+    hosts.cluster.run(&format!(
+        "disk migrate web1 --to n1 --vhost {}/sockets/web1/web1.kelpie",
+        hosts.folder.path().display()
+    ));
     assert_refused(1, "web1");
 }
 

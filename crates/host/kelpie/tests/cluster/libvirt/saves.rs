@@ -1,6 +1,8 @@
-//! Bug 1040: a saved domain is restored only on the data that it was saved with.
+//! Bugs 1040 and 1995: a guest's saved memory runs only on the data that it was saved with, or on an operator's word.
 
 use super::*;
+
+const UNPROVEN: &str = "nothing shows that data is as it was";
 
 impl Hosts {
     /// Both hosts can read it.
@@ -9,7 +11,7 @@ impl Hosts {
     }
 
     pub(super) fn await_run_id(&self) {
-        until("the run's id", || self.virsh(0, "dumpxml web1"), |xml| xml.contains("kelpie:run"));
+        until("the run's id", || self.virsh(0, "dumpxml web1"), |xml| xml.contains("disks="));
     }
 
     fn save(&self, name: &str) {
@@ -19,49 +21,154 @@ impl Hosts {
     fn restore(&self, host: usize, name: &str) -> Outcome {
         self.try_virsh(host, &format!("restore {}", self.image(name)))
     }
-}
 
-#[test]
-fn a_restore_is_refused_once_a_disk_has_been_written_or_a_snapshot_remade() {
-    let Some(hosts) = Hosts::start() else { return };
-    hosts.define(0, "web1", 1);
-    let assert_refused_after = |name: &str, change: &dyn Fn()| {
-        hosts.await_run_id();
-        hosts.virsh(0, "managedsave web1");
-        change();
-        hosts.try_virsh(0, "start web1").exits(1).says(&format!("{name} has been changed or replaced"));
-        hosts.assert_reserved_at(&[]);
-        hosts.virsh(0, "start web1 --force-boot --paused");
-    };
-    hosts.virsh(0, "start web1 --paused");
-    assert_refused_after("data", &|| {
-        let url = hosts.cluster.run("disk url data")["url"].as_str().unwrap().to_owned();
-        hosts.cluster.shell(&format!("qemu-io -f raw '{url}' -c 'write 0 4k'"));
-    });
-    assert_refused_after("image@v1", &|| {
-        hosts.cluster.run("snapshot delete image@v1");
-        hosts.cluster.run("snapshot create image@v1");
-    });
-}
-
-#[test]
-fn only_the_last_save_is_restored_and_on_another_host_only_with_its_record() {
-    let Some(hosts) = Hosts::start() else { return };
-    hosts.define(0, "web1", 1);
-    for name in ["first", "second"] {
-        hosts.boot(0).write(name);
-        hosts.save(name);
+    /// Does as the refusal says, with this command of `virsh`.
+    fn vouch(&self, host: usize, refusal: &Outcome, edit: &str) {
+        let start = refusal.stderr.find("<kelpie:run").expect("it names the element");
+        let element = refusal.stderr[start..].split_inclusive("/>").next().unwrap();
+        let script = format!(
+            r#"echo "/<kelpie:run/d; s|</metadata>|{element}&|" >/run/edit.sed
+            EDITOR='sed -i -f /run/edit.sed' virsh {edit}"#
+        );
+        self.shell(host, &script);
     }
-    hosts.restore(0, "first").exits(1).says("nothing shows that data is as it was");
-    hosts.restore(1, "second").exits(1).says("copy /var/lib/libvirt/kelpie-saves/");
-    hosts.shell(
-        1,
-        &format!("cp -a {} /var/lib/libvirt", hosts.path(0, "var/lib/libvirt/kelpie-saves").display()),
-    );
-    hosts.restore(1, "second").exits(0);
-    assert!(hosts.console(1).expect("second").try_write("vdb", "third"));
+
+    fn write_behind_its_back(&self, disk: &str) {
+        let url = self.cluster.run(&format!("disk url {disk}"))["url"].as_str().unwrap().to_owned();
+        self.cluster.shell(&format!("qemu-io -f raw '{url}' -c 'write -z 0 4k'"));
+    }
+
+    /// Its guest can write neither disk, and each still has `word`.
+    #[track_caller]
+    fn assert_stale(&self, host: usize, word: &str) {
+        let mut guest = self.console(host);
+        assert!(
+            !guest.try_write("vda", "stale") && !guest.try_write("vdb", "stale"),
+            "an older image was served"
+        );
+        self.virsh(host, "destroy web1");
+        for disk in DISKS {
+            self.cluster.run(&format!("disk export {disk} copy"));
+            assert_eq!(self.cluster.shell("tr -d '\\0' <copy; rm copy").stdout, word);
+        }
+    }
+}
+
+#[test]
+fn an_nbd_domain_is_restored_only_on_a_word_that_is_good_for_one_state_of_its_disks() {
+    let Some(hosts) = Hosts::start() else { return };
+    hosts.define(0, "web1", 1);
+    hosts.boot(0).write("first");
+    hosts.virsh(0, "managedsave web1");
+    let refusal = hosts.try_virsh(0, "start web1").exits(1).says(UNPROVEN).says("--force-boot");
+    // Bug 2572: it isn't called safe to repeat.
+    let refusal = refusal.says("exit status 1");
+    hosts.assert_reserved_at(&[]);
+    hosts.vouch(0, &refusal, "managedsave-edit web1");
+    hosts.virsh(0, "start web1");
+    hosts.console(0).expect("first");
+
+    // The disks are as they were, and a later image still doesn't inherit the word.
+    hosts.await_run_id();
+    hosts.save("memory");
+    let refusal = hosts.restore(1, "memory").exits(1).says(UNPROVEN);
+    hosts.vouch(1, &refusal, &format!("save-image-edit {}", hosts.image("memory")));
+    hosts.restore(1, "memory").exits(0);
+    assert!(hosts.console(1).expect("first").try_write("vdb", "second"));
     hosts.virsh(1, "destroy web1");
-    hosts.restore(1, "second").exits(1).says("data has been changed");
+    hosts.restore(1, "memory").exits(1).says(UNPROVEN);
+    hosts.virsh(0, "start web1 --force-boot --paused");
+}
+
+#[test]
+fn a_restore_gets_nothing_of_a_disk_that_has_been_written_or_a_snapshot_that_has_been_remade() {
+    let Some(hosts) = Hosts::start() else { return };
+    hosts.define_as(0, "web1", 1, over_vhost);
+    hosts.boot(0).write("before");
+    hosts.virsh(0, "managedsave web1");
+    hosts.write_behind_its_back("data");
+    hosts.virsh(0, "start web1");
+    let mut guest = hosts.console(0);
+    assert!(!guest.try_write("vdb", "stale") && guest.try_write("vda", "unchanged"));
+
+    hosts.virsh(0, "managedsave web1");
+    hosts.cluster.run("snapshot delete image@v1");
+    hosts.cluster.run("snapshot create image@v1");
+    hosts
+        .try_virsh(0, "start web1")
+        .exits(1)
+        .says("image@v1 isn't the disk that this guest is known to have had");
+    hosts.assert_reserved_at(&[]);
+    hosts.virsh(0, "start web1 --force-boot --paused");
+}
+
+/// Bug 2863 too.
+#[test]
+fn only_the_last_save_is_served_on_any_host_and_whatever_its_xml() {
+    let Some(hosts) = Hosts::start() else { return };
+    hosts.define_as(0, "web1", 1, over_vhost);
+    hosts.boot(0).write("first");
+    hosts.save("first");
+    hosts.restore(0, "first").exits(0);
+    hosts.console(0).expect("first").write("second");
+    hosts.save("second");
+    let xml = hosts.image("xml");
+    std::fs::write(&xml, hosts.virsh(0, &format!("save-image-dumpxml {}", hosts.image("second")))).unwrap();
+    hosts.restore(0, &format!("first --xml {xml}")).exits(0);
+    hosts.assert_stale(0, "second");
+
+    hosts.restore(1, "second").exits(0);
+    hosts.console(1).expect("second").write("third");
+    hosts.virsh(1, "destroy web1");
+    hosts.restore(1, "second").exits(0);
+    hosts.assert_stale(1, "third");
+}
+
+/// Makes the image `older`, which libvirt doesn't list, has the guest write, and saves it as `later`. Then `older` is copied.
+fn save_twice_in_one_run(hosts: &Hosts) {
+    let mut guest = hosts.boot(0);
+    let memory = format!("--no-metadata --memspec {}", hosts.image("older"));
+    let without_disks = ["vda", "vdb", "vdc"].map(|disk| format!("--diskspec {disk},snapshot=no")).join(" ");
+    hosts.virsh(0, &format!("snapshot-create-as web1 {memory} {without_disks}"));
+    guest.write("newer");
+    hosts.save("later");
+    hosts.shell(0, &format!("cp {} {}", hosts.image("older"), hosts.image("copy")));
+}
+
+#[test]
+fn a_fresh_copy_of_an_earlier_image_of_the_same_run_is_refused() {
+    let Some(hosts) = Hosts::start() else { return };
+    hosts.define(0, "web1", 1);
+    save_twice_in_one_run(&hosts);
+    hosts.restore(0, "copy");
+    assert_eq!(hosts.virsh(0, "domstate web1"), "shut off", "an older image was restored");
+}
+
+#[test]
+fn over_vhost_user_it_gets_only_errors_and_the_later_one_is_served() {
+    let Some(hosts) = Hosts::start() else { return };
+    hosts.define_as(0, "web1", 1, over_vhost);
+    save_twice_in_one_run(&hosts);
+    hosts.restore(0, "copy").exits(0);
+    hosts.assert_stale(0, "newer");
+    hosts.restore(0, "later --bypass-cache").exits(0);
+    hosts.console(0).expect("newer").write("newest");
+}
+
+/// Bug 2642.
+#[test]
+fn a_save_that_comes_before_the_runs_id_is_restored() {
+    let Some(hosts) = Hosts::start() else { return };
+    // As if the save had won its race with the naming.
+    hosts.skip_hook(0, "started");
+    hosts.define_as(0, "web1", 1, over_vhost);
+    hosts.boot(0).write("quick");
+    hosts.save("quick");
+    hosts.restore(0, "quick").exits(0);
+    hosts.console(0).expect("quick").write("after");
+
+    hosts.shell(0, "virsh dumpxml web1 | /etc/libvirt/hooks/qemu.d/kelpie web1 reconnect begin -");
+    hosts.await_run_id();
 }
 
 /// libvirt 9.0 reverts no memory beside a disk that it has no snapshot of. Later ones don't call the hook's `restore`.
@@ -72,25 +179,8 @@ fn memory_that_is_loaded_unannounced_is_refused() {
     hosts.virsh(0, "start web1 --paused");
     hosts.save("memory");
     hosts.skip_hook(0, "restore");
-    hosts.restore(0, "memory").exits(1).says("boot the domain instead");
+    hosts.restore(0, "memory").exits(1).says("Boot the domain instead");
     hosts.assert_reserved_at(&[]);
-}
-
-/// Bug 1995.
-#[test]
-fn a_run_with_no_id_is_not_restored_unless_a_restart_of_libvirtd_has_given_it_one() {
-    let Some(hosts) = Hosts::start() else { return };
-    hosts.skip_hook(0, "started");
-    hosts.define(0, "web1", 1);
-    hosts.virsh(0, "start web1 --paused");
-    hosts.save("nameless");
-    hosts.restore(0, "nameless").exits(1).says("nothing shows that data is as it was");
-
-    hosts.virsh(0, "start web1 --paused");
-    hosts.shell(0, "virsh dumpxml web1 | /etc/libvirt/hooks/qemu.d/kelpie web1 reconnect begin -");
-    hosts.await_run_id();
-    hosts.save("named");
-    hosts.restore(0, "named").exits(0);
 }
 
 /// Bug 1996.
@@ -102,10 +192,16 @@ fn a_stopped_domain_is_not_reverted_beside_a_snapshot_that_may_have_been_remade(
         0,
         "virsh detach-disk web1 vda --config; virsh detach-disk web1 vdb --config
          qemu-img create -f qcow2 /var/lib/root 1M; virsh attach-disk web1 /var/lib/root vda --subdriver qcow2 --config
-         virsh start web1 --paused; virsh snapshot-create-as web1 then; virsh destroy web1",
+         virsh start web1 --paused",
     );
-    hosts.try_virsh(0, "snapshot-revert web1 then").exits(1).says("nothing shows that image@v1");
+    hosts.await_run_id();
+    hosts.shell(0, "virsh snapshot-create-as web1 then; virsh destroy web1");
+    let refusal =
+        hosts.try_virsh(0, "snapshot-revert web1 then").exits(1).says("nothing shows that image@v1");
     hosts.virsh(0, "start web1 --paused");
+    hosts.virsh(0, "destroy web1");
+    hosts.vouch(0, &refusal, "snapshot-edit web1 then");
+    hosts.virsh(0, "snapshot-revert web1 then");
 }
 
 /// Bug 2645.
@@ -127,171 +223,6 @@ fn a_domain_is_not_reverted_beside_a_read_only_disk_that_may_have_been_written()
     }
 }
 
-/// Makes the image `older`, and then has the guest write.
-fn run_on_after_a_snapshot(hosts: &Hosts, flags: &str) {
-    hosts.define(0, "web1", 1);
-    let mut guest = hosts.boot(0);
-    let without_disks = "--diskspec vda,snapshot=no --diskspec vdb,snapshot=no";
-    hosts.virsh(
-        0,
-        &format!("snapshot-create-as web1 {flags} --memspec {} {without_disks}", hosts.image("older")),
-    );
-    guest.write("newer");
-}
-
-/// Bug 1995.
-#[test]
-fn a_snapshots_image_is_refused_after_a_later_save_even_if_it_has_been_moved() {
-    let Some(hosts) = Hosts::start() else { return };
-    run_on_after_a_snapshot(&hosts, "");
-    hosts.save("later");
-    std::fs::rename(hosts.image("older"), hosts.image("moved")).unwrap();
-    hosts.restore(0, "moved").exits(1).says("the guest ran on after this image was made");
-    // libvirt then reports only that its helper was cut off.
-    hosts.restore(0, "moved --bypass-cache").exits(1);
-    hosts.restore(0, "later --bypass-cache").exits(0);
-    assert!(hosts.console(0).expect("newer").try_write("vdb", "newest"));
-}
-
-/// Bug 1995.
-#[test]
-fn after_a_managed_save_any_other_image_is_refused() {
-    let Some(hosts) = Hosts::start() else { return };
-    run_on_after_a_snapshot(&hosts, "--no-metadata");
-    hosts.virsh(0, "managedsave web1");
-    hosts.restore(0, "older").exits(1).says("the guest ran on after this image was made");
-    hosts.virsh(0, "start web1");
-    assert!(hosts.console(0).expect("newer").try_write("vdb", "newest"));
-}
-
-/// Bugs 2570 and 2572.
-#[test]
-fn a_snapshots_image_that_was_unreadable_at_a_save_is_refused_but_the_save_is_not() {
-    let Some(hosts) = Hosts::start() else { return };
-    run_on_after_a_snapshot(&hosts, "");
-    let (older, away) = (hosts.image("older"), hosts.image("away"));
-    let make_unreadable = || hosts.shell(0, &format!("mv {older} {away}; ln -s older {older}"));
-    make_unreadable();
-    hosts.save("later");
-    std::fs::rename(&away, &older).unwrap();
-    hosts.restore(0, "older").exits(1).says("as a snapshot's memory").says("exit status 1");
-    hosts.assert_reserved_at(&[]);
-    make_unreadable();
-    hosts.restore(0, "later").exits(0);
-    assert!(hosts.console(0).expect("newer").try_write("vdb", "newest"));
-}
-
-/// Bug 2570.
-#[test]
-fn a_small_managed_save_is_restored_after_it_has_been_edited() {
-    let Some(hosts) = Hosts::start() else { return };
-    hosts.define(0, "web1", 1);
-    hosts.virsh(0, "start web1 --paused");
-    hosts.await_run_id();
-    hosts.shell(
-        0,
-        "virsh managedsave web1; virsh managedsave-dumpxml web1 >/run/saved.xml
-         virsh managedsave-define web1 /run/saved.xml --running; virsh start web1",
-    );
-    assert_eq!(hosts.virsh(0, "domstate web1 --reason"), "running (restored)");
-}
-
-/// Bug 2571.
-#[test]
-fn a_save_over_a_snapshots_image_is_restored_as_its_refusal_advises() {
-    let Some(hosts) = Hosts::start() else { return };
-    run_on_after_a_snapshot(&hosts, "");
-    hosts.save("older");
-    hosts.restore(0, "older").exits(1).says("delete the field `images` from /var/lib/libvirt/kelpie-saves/");
-    hosts.shell(0, r#"sed -i 's/,"images":.*}$/}/' /var/lib/libvirt/kelpie-saves/*.json"#);
-    hosts.restore(0, "older").exits(0);
-    assert!(hosts.console(0).expect("newer").try_write("vdb", "newest"));
-}
-
-// Known issue: bug 2571.
-#[test]
-#[should_panic(expected = "as a snapshot's memory")]
-fn a_save_over_a_snapshots_image_is_restored_at_once() {
-    need_root_to_show("as a snapshot's memory");
-    let hosts = Hosts::start().unwrap();
-    run_on_after_a_snapshot(&hosts, "");
-    hosts.save("older");
-    hosts.restore(0, "older").exits(0);
-}
-
-/// Bug 1995.
-#[test]
-fn an_earlier_image_of_the_same_run_is_refused() {
-    let Some(hosts) = Hosts::start() else { return };
-    run_on_after_a_snapshot(&hosts, "--no-metadata");
-    hosts.save("later");
-    hosts.restore(0, "older").exits(1).says("older than the domain's last save");
-    hosts.assert_reserved_at(&[]);
-
-    let later = hosts.image("later");
-    hosts.shell(0, &format!("touch -d '1 hour ago' {later}"));
-    hosts.restore(0, "later").exits(1).says("`touch` it");
-    hosts.shell(0, &format!("touch {later}"));
-    hosts.restore(0, "later").exits(0);
-    assert!(hosts.console(0).expect("newer").try_write("vdb", "newest"));
-}
-
-/// Bug 2863.
-#[test]
-fn an_earlier_runs_image_is_refused_with_the_xml_of_the_last_save() {
-    let Some(hosts) = Hosts::start() else { return };
-    hosts.define(0, "web1", 1);
-    hosts.boot(0).write("older");
-    hosts.await_run_id();
-    hosts.save("older");
-    hosts.restore(0, "older").exits(0);
-    hosts.console(0).expect("older").write("newer");
-    hosts.save("later");
-    let xml = hosts.image("xml");
-    std::fs::write(&xml, hosts.virsh(0, &format!("save-image-dumpxml {}", hosts.image("later")))).unwrap();
-    let restore = |image| hosts.try_virsh(0, &format!("restore {} --xml {xml}", hosts.image(image)));
-    restore("older").exits(1).says("the XML of another save");
-    hosts.assert_reserved_at(&[]);
-
-    restore("later").exits(0);
-    hosts.console(0).expect("newer").write("newest");
-}
-
-/// Bug 2863. The edit would hide its age.
-#[test]
-fn nobody_is_advised_to_edit_an_earlier_image_after_a_rename() {
-    let Some(hosts) = Hosts::start() else { return };
-    run_on_after_a_snapshot(&hosts, "--no-metadata");
-    hosts.save("later");
-    hosts.cluster.run("disk rename data new-data");
-    hosts.restore(0, "older").exits(1).says("older than the domain's last save");
-    hosts.restore(0, "later").exits(1).says("save-image-edit");
-}
-
-#[test]
-fn a_save_is_restored_with_its_time_rounded_down() {
-    let Some(hosts) = Hosts::start() else { return };
-    hosts.define(0, "web1", 1);
-    hosts.virsh(0, "start web1 --paused");
-    hosts.await_run_id();
-    hosts.save("last");
-    hosts.shell(0, &format!("f={}; touch -d @$(($(stat -c %Y $f) / 2 * 2)) $f", hosts.image("last")));
-    hosts.restore(0, "last").exits(0);
-}
-
-// Known issue: bug 1995.
-#[test]
-#[should_panic(expected = "an older image was restored")]
-fn a_fresh_copy_of_an_earlier_image_of_the_same_run_is_refused() {
-    let hosts = Hosts::start().expect("it takes root to see that an older image was restored");
-    run_on_after_a_snapshot(&hosts, "--no-metadata");
-    hosts.save("later");
-    hosts.shell(0, &format!("cp {} {}", hosts.image("older"), hosts.image("copy")));
-    hosts.restore(0, "copy");
-    assert_eq!(hosts.virsh(0, "domstate web1"), "shut off", "an older image was restored");
-}
-
-/// Bug 1040. The other host has no record, so a running guest would be left to its relay.
 #[test]
 fn a_suspended_guest_is_not_restored_on_another_disk_of_the_same_name() {
     let Some(hosts) = Hosts::start() else { return };
@@ -309,32 +240,32 @@ fn a_suspended_guest_is_not_restored_on_another_disk_of_the_same_name() {
         }
     };
     exchange();
-    hosts.restore(0, "asleep").exits(1).says("web1 isn't the disk that this guest booted with");
+    hosts.restore(0, "asleep").exits(1).says("web1 isn't the disk that this guest is known to have had");
     hosts.assert_reserved_at(&[]);
     exchange();
     hosts.restore(0, "asleep").exits(0);
 }
 
-/// Bug 1040.
 #[test]
-fn a_disk_that_was_plugged_in_is_restored_on_another_host_as_its_refusal_advises() {
+fn a_disk_that_was_plugged_in_is_restored_and_needs_a_word_only_if_it_was_attached_from_elsewhere() {
     let Some(hosts) = Hosts::start() else { return };
     hosts.define(0, "web1", 1);
     hosts.shell(0, "virsh detach-disk web1 vdb --config; virsh detach-disk web1 vdc --config");
     let mut guest = hosts.boot(0);
+    let unmarked = hosts.virsh(0, "metadata web1 urn:kelpie:run");
     hosts.plug_in("data", "vdb", "$(virsh domuuid web1)");
-    assert!(guest.try_write("vda", "before"));
+    until("the guest to see its disk", || guest.try_run("ls /dev/vdb"), Option::is_some);
+    guest.write("before");
     hosts.save("plugged");
-    hosts.restore(1, "plugged").exits(1).says("If it was plugged in later").says("remove `disks`");
-    let edit = format!(
-        "virsh save-image-dumpxml {0} | sed 's/ disks=\"[^\"]*\"//' >/run/saved.xml
-         virsh save-image-define {0} /run/saved.xml",
-        hosts.image("plugged")
-    );
-    hosts.shell(1, &edit);
-    hosts.restore(1, "plugged").exits(0);
-    let read = "dd if=/dev/vda bs=4k count=1 iflag=direct status=none | strings";
-    assert_eq!(hosts.console(1).try_run(read).unwrap(), "before\n");
+    hosts.restore(0, "plugged").exits(0);
+    hosts.console(0).write("after");
+
+    hosts.virsh(0, &format!("metadata web1 urn:kelpie:run --live --key kelpie --set '{unmarked}'"));
+    hosts.save("unmarked");
+    let refusal = hosts.restore(1, "unmarked").exits(1).says("data isn't the disk");
+    hosts.vouch(1, &refusal, &format!("save-image-edit {}", hosts.image("unmarked")));
+    hosts.restore(1, "unmarked").exits(0);
+    hosts.console(1).write("last");
 }
 
 /// Bug 2640. The guest has made no request since it arrived, so the save's flush has nothing to fail on.
@@ -346,103 +277,20 @@ fn a_replaced_vm_does_not_get_its_disk_back_by_a_save() {
     hosts.boot(1);
     hosts.virsh(1, &hosts.migration_to(0));
     hosts.cluster.run("disk detach data --node n0 --force");
-    let url = hosts.cluster.run("disk url data")["url"].as_str().unwrap().to_owned();
-    hosts.cluster.shell(&format!("qemu-io -f raw '{url}' -c 'write 0 4k'"));
+    hosts.write_behind_its_back("data");
     let (owner, socket) =
         (hosts.virsh(0, "domuuid web1"), hosts.folder.path().join("sockets/web1/data.kelpie"));
     hosts.cluster.run(&format!("disk attach data --node n0 --owner {owner} --socket {}", socket.display()));
     hosts.virsh(0, "managedsave web1");
-    hosts.try_virsh(0, "start web1").exits(1).says("nothing shows that data is as it was");
-
+    hosts.try_virsh(0, "start web1").exits(1).says(UNPROVEN);
     hosts.virsh(0, "start web1 --force-boot --paused");
-    hosts.await_run_id();
-    hosts.shell(0, "virsh managedsave web1; virsh start web1");
-}
-
-/// It has no disk, and its socket's folder is as the guide's steps for a running VM leave it.
-fn define_without_disks(hosts: &Hosts) {
-    hosts.define(0, "web1", 1);
-    hosts.shell(
-        0,
-        &format!(
-            "for device in vda vdb vdc; do virsh detach-disk web1 $device --config; done
-             install -d -g vm-web1 -m 2750 {}/sockets/web1",
-            hosts.folder.path().display()
-        ),
-    );
-}
-
-fn attach_data(hosts: &Hosts) -> String {
-    let (owner, top) = (hosts.virsh(0, "domuuid web1"), hosts.folder.path().display());
-    format!("disk attach data --node n0 --owner {owner} --socket {top}/sockets/web1/data.kelpie")
-}
-
-fn plug_in_data_over_nbd(hosts: &Hosts) {
-    let script = format!(
-        r#"echo "<disk type='network'><driver type='raw'/><source protocol='nbd'>
-              <host transport='unix' socket='{}/sockets/web1/data.kelpie'/></source>
-              <target dev='vdb' bus='virtio'/></disk>" >/run/disk.xml
-        virsh attach-device web1 /run/disk.xml"#,
-        hosts.folder.path().display()
-    );
-    hosts.shell(0, &script);
-}
-
-/// Bug 2642.
-#[test]
-fn a_domain_whose_only_disk_was_plugged_in_is_restored_from_its_last_save_and_on_its_data() {
-    let Some(hosts) = Hosts::start() else { return };
-    define_without_disks(&hosts);
-    for name in ["first", "second"] {
-        hosts.virsh(0, "start web1 --paused");
-        assert!(!hosts.virsh(0, "dumpxml web1").contains("kelpie:run"), "it has no Kelpie disk");
-        hosts.try_kelpie(0, &attach_data(&hosts)).exits(0);
-        plug_in_data_over_nbd(&hosts);
-        hosts.save(name);
-    }
-    hosts.restore(0, "first").exits(1).says("nothing shows that data is as it was");
-    hosts.restore(0, "second").exits(0);
-    hosts.virsh(0, "destroy web1");
-    let url = hosts.cluster.run("disk url data")["url"].as_str().unwrap().to_owned();
-    hosts.cluster.shell(&format!("qemu-io -f raw '{url}' -c 'write 0 4k'"));
-    hosts.restore(0, "second").exits(1).says("data has been changed");
-}
-
-/// Bug 2840. Each run begins with no Kelpie disk, and with the XML of the first, which has that one's id.
-#[test]
-fn an_id_that_was_copied_from_an_earlier_run_lets_no_save_of_that_run_through() {
-    let Some(hosts) = Hosts::start() else { return };
-    define_without_disks(&hosts);
-    let (attach, xml) = (attach_data(&hosts), hosts.image("xml"));
-    hosts.virsh(0, "start web1 --paused");
-    hosts.try_kelpie(0, &attach).exits(0);
-    hosts.await_run_id();
-    std::fs::write(&xml, hosts.virsh(0, "dumpxml web1 --migratable")).unwrap();
-    plug_in_data_over_nbd(&hosts);
-    hosts.virsh(0, "managedsave web1");
-    let url = hosts.cluster.run("disk url data")["url"].as_str().unwrap().to_owned();
-    hosts.cluster.shell(&format!("qemu-io -f raw '{url}' -c 'write 0 4k'"));
-
-    hosts.virsh(0, &format!("create {xml} --paused"));
-    // As from another machine, where it can't name the run.
-    hosts.cluster.run(&attach);
-    plug_in_data_over_nbd(&hosts);
-    hosts.save("later");
-    hosts.try_virsh(0, "start web1").exits(1).says("nothing shows that data is as it was");
-
-    hosts.virsh(0, &format!("create {xml} --paused"));
-    hosts.cluster.run(&attach);
-    plug_in_data_over_nbd(&hosts);
-    hosts.try_kelpie(0, &attach).exits(0);
-    hosts.save("named");
-    hosts.restore(0, "named").exits(0);
 }
 
 /// Bug 2842.
 #[test]
 fn a_domain_whose_disks_were_renamed_is_restored_as_its_refusal_advises() {
     let Some(hosts) = Hosts::start() else { return };
-    hosts.define(0, "web1", 1);
+    hosts.define_as(0, "web1", 1, over_vhost);
     hosts.boot(0).write("before");
     hosts.await_run_id();
     for name in ["web1", "data", "image"] {
@@ -462,64 +310,4 @@ fn a_domain_whose_disks_were_renamed_is_restored_as_its_refusal_advises() {
     }
     hosts.virsh(0, "start web1");
     hosts.console(0).expect("before").write("after");
-}
-
-/// Bug 2642.
-// Known issue: bug 2642.
-#[test]
-#[should_panic(expected = "a good managed save is refused")]
-fn a_run_with_no_id_is_restored_from_its_managed_save_but_from_no_other_image() {
-    need_root_to_show("a good managed save is refused");
-    let hosts = Hosts::start().unwrap();
-    hosts.skip_hook(0, "started");
-    run_on_after_a_snapshot(&hosts, "--no-metadata");
-    hosts.virsh(0, "managedsave web1");
-    hosts.restore(0, "older").exits(1).says("nothing shows that data is as it was");
-    let refusal = hosts.try_virsh(0, "start web1").stderr;
-    assert!(!refusal.contains("nothing shows that data is as it was"), "a good managed save is refused");
-    assert!(hosts.console(0).expect("newer").try_write("vdb", "newest"));
-}
-
-#[test]
-fn an_earlier_runs_managed_save_is_refused_after_a_run_with_no_id_was_saved_elsewhere() {
-    let Some(hosts) = Hosts::start() else { return };
-    hosts.skip_hook(0, "started");
-    hosts.define(0, "web1", 1);
-    std::fs::write(hosts.image("xml"), hosts.virsh(0, "dumpxml web1")).unwrap();
-    hosts.virsh(0, "start web1 --paused");
-    hosts.virsh(0, "managedsave web1");
-    hosts.virsh(0, &format!("create {}", hosts.image("xml")));
-    hosts.save("later");
-    hosts.try_virsh(0, "start web1").exits(1).says("nothing shows that data is as it was");
-    hosts.virsh(0, "start web1 --force-boot");
-}
-
-// Known issue: bug 2642.
-#[test]
-#[should_panic(expected = "nothing shows that data is as it was")]
-fn a_plain_save_that_comes_before_the_runs_id_is_restored() {
-    need_root_to_show("nothing shows that data is as it was");
-    let hosts = Hosts::start().unwrap();
-    // As if the save had won its race with the naming.
-    hosts.skip_hook(0, "started");
-    hosts.define(0, "web1", 1);
-    hosts.virsh(0, "start web1 --paused");
-    hosts.save("quick");
-    hosts.restore(0, "quick").exits(0);
-}
-
-// Known issue: bug 1999.
-#[test]
-#[should_panic(expected = "nothing shows that data is as it was")]
-fn a_domain_that_was_saved_before_the_upgrade_is_restored() {
-    need_root_to_show("nothing shows that data is as it was");
-    let hosts = Hosts::start().unwrap();
-    // The hook of 0.2.0 neither named a run nor recorded a save.
-    hosts.skip_hook(0, "started");
-    hosts.skip_hook(0, "stopped");
-    hosts.define(0, "web1", 1);
-    hosts.virsh(0, "start web1 --paused");
-    hosts.virsh(0, "managedsave web1");
-    hosts.shell(0, &format!("install {ROOT}/packaging/libvirt-hook /etc/libvirt/hooks/qemu.d/kelpie"));
-    hosts.virsh(0, "start web1");
 }

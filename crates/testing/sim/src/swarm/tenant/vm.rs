@@ -357,7 +357,12 @@ impl Tenant {
         if index == vm.hosts[0].index {
             return;
         }
-        let command = ReservationCommand::Migrate { to: self.node_name(index), socket: None, machine: None };
+        let command = ReservationCommand::Migrate {
+            to: self.node_name(index),
+            socket: None,
+            machine: None,
+            managed: true,
+        };
         let export = match self.commands.reserve(command).await {
             (_, Some(grant)) => grant.export,
             (Outcome::Unavailable | Outcome::Refused(Refusal::NoSuchNode), _) => return,

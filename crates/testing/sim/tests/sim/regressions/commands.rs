@@ -258,9 +258,12 @@ mod stopped {
         execute(cluster, "disk", DiskCommand::Create { size: SIZE }).await;
         let export = reserve_at(cluster, "disk", 0).await;
         write_slots(&cluster.server(0).open(&export).await.unwrap(), 1, 1).await;
-        reserve(cluster, ReservationCommand::Migrate { to: "n1".into(), socket: None, machine: None })
-            .await
-            .unwrap();
+        reserve(
+            cluster,
+            ReservationCommand::Migrate { to: "n1".into(), socket: None, machine: None, managed: true },
+        )
+        .await
+        .unwrap();
         export
     }
 
