@@ -75,6 +75,10 @@ pub(crate) struct Table {
     near: RefCell<Map<NodeId, Nodes>>,
 }
 
+/// All that [`View::homes`] depends on: each candidate's id, seed, weight, host and rack, and whether it is out.
+#[derive(PartialEq)]
+pub(crate) struct Layout(Vec<(NodeId, u64, f64, u32, u32, bool)>);
+
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Among<'a> {
     All,
@@ -133,6 +137,13 @@ impl Table {
             candidates,
             tickets,
         }
+    }
+
+    pub(crate) fn layout(&self) -> Layout {
+        let describe = |(&Candidate { id, weight, host, rack, state }, ticket): (_, &Ticket)| {
+            (id, ticket.seed, weight, host, rack, state == State::Out)
+        };
+        Layout(self.candidates.iter().zip(&self.tickets).map(describe).collect())
     }
 
     /// Higher is better.

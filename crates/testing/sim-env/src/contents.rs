@@ -90,6 +90,8 @@ pub(crate) struct Contents {
     pub pages: Pages,
     /// The stretches that take space, as start and end. None touches another.
     extents: BTreeMap<u64, u64>,
+    /// The sum of their lengths, which every write asks for.
+    space: u64,
 }
 
 impl Contents {
@@ -97,11 +99,17 @@ impl Contents {
         if length == ALIGNMENT {
             return self.pages.get(&offset).cloned().unwrap_or(Bytes::from_static(&ZEROS));
         }
-        let mut bytes = vec![0; length];
+        let mut bytes = Vec::with_capacity(length);
         for (at, page) in self.pages.range(offset..offset + length as u64) {
-            bytes[(at - offset) as usize..][..ALIGNMENT].copy_from_slice(page);
+            bytes.resize((at - offset) as usize, 0);
+            bytes.extend_from_slice(page);
         }
+        bytes.resize(length, 0);
         bytes.into()
+    }
+
+    pub fn space(&self) -> u64 {
+        self.space
     }
 
     pub fn space_within(&self, range: Range<u64>) -> u64 {
@@ -117,6 +125,7 @@ impl Contents {
         if range.is_empty() {
             return;
         }
+        self.space += range.end - range.start - self.space_within(range.clone());
         let mut merged = range.clone();
         for (start, end) in self.extents_touching(range).collect::<Vec<_>>() {
             self.extents.remove(&start);
@@ -132,6 +141,7 @@ impl Contents {
 
     fn release(&mut self, range: &Range<u64>) {
         self.zero(range);
+        self.space -= self.space_within(range.clone());
         for (start, end) in self.extents_touching(range).collect::<Vec<_>>() {
             self.extents.remove(&start);
             let rest = [(start, range.start), (range.end, end)];

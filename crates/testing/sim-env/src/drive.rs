@@ -70,7 +70,7 @@ pub(crate) struct Device {
 impl Device {
     fn used_space(&self) -> u64 {
         let directory = self.directory.borrow();
-        directory.cached.values().map(|inode| inode.borrow().cached.space_within(0..u64::MAX)).sum()
+        directory.cached.values().map(|inode| inode.borrow().cached.space()).sum()
     }
 
     pub fn free_space(&self) -> u64 {

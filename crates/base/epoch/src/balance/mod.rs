@@ -9,6 +9,7 @@ mod targets;
 use kelpie_env::YieldBudget;
 use kelpie_types::{BLOCK_SIZE, BLOCKS_PER_OBJECT, Map, NodeId, Partition};
 
+use crate::placement::Layout;
 use crate::{Epoch, Member, State, View};
 
 /// A node may be off its target by this much of its capacity, so any two are within twice that of each other.
@@ -91,6 +92,8 @@ pub struct Balancer {
     /// The nodes at the first of a run of plans that only moved the same data about, and how many those are.
     run_began_with: Map<NodeId, (Usage, u64)>,
     plans_in_run: u32,
+    /// The shares that were last counted. Most rounds are of the same nodes and weights as the one before.
+    counted: Option<(Layout, Vec<f64>)>,
 }
 
 /// What is wanted of one node, in shares of all partitions.
@@ -116,7 +119,7 @@ impl Balancer {
     /// Unless the cluster `is_settled`, usage counts copies that are about to be dropped and lacks others, and repair
     /// has better things to do. So then only a node that is nearly full is reason enough.
     pub async fn plan(&mut self, view: &View, usages: &Map<NodeId, Usage>, is_settled: bool) -> Plan {
-        let (members, shares) = (placed(view), shares(view).await);
+        let (members, shares) = (placed(view), self.shares(view).await);
         let known =
             || members.iter().zip(&shares).filter_map(|(it, share)| Some((it, share, usages.get(&it.id)?)));
         let known_share: f64 = known().map(|(_, share, _)| share).sum();
@@ -182,6 +185,19 @@ impl Balancer {
         }
         plan
     }
+
+    async fn shares(&mut self, view: &View) -> Vec<f64> {
+        let layout = view.table.layout();
+        let Some((_, known)) = self.counted.as_ref().filter(|(counted, _)| *counted == layout) else {
+            return self.counted.insert((layout, shares(view).await)).1.clone();
+        };
+        // A round takes the same steps either way, so that no schedule depends on what is remembered.
+        let mut budget = YieldBudget::default();
+        for _ in 0..samples(known.len()) {
+            budget.spend(LOOK_UP_COST).await;
+        }
+        known.clone()
+    }
 }
 
 /// Whether the nodes, their operators' weights and sizes, and the sum of their data are much the same.
@@ -202,10 +218,14 @@ fn density(usage: &Usage, expected: f64, lump: f64) -> f64 {
     ratio.clamp(1.0 / DENSITY_MAX, DENSITY_MAX)
 }
 
+fn samples(nodes: usize) -> u32 {
+    (nodes * SAMPLES_PER_NODE).min(Partition::COUNT as usize) as u32
+}
+
 /// The share of the partitions that each placed member is a home of.
 async fn shares(view: &View) -> Vec<f64> {
     let (members, mut budget) = (placed(view), YieldBudget::default());
-    let samples = (members.len() * SAMPLES_PER_NODE).min(Partition::COUNT as usize) as u32;
+    let samples = samples(members.len());
     let mut counts: Map<NodeId, u32> = Map::default();
     for partition in (0..samples).map(Partition) {
         view.homes(partition).into_iter().for_each(|home| *counts.entry(home).or_default() += 1);
