@@ -3,10 +3,11 @@
 //! Most changes to a node shift every schedule, and such a seed then passes. Its bug isn't fixed by that: give it a
 //! scripted test before its entry goes.
 
+use kelpie_sim::Kind;
+
 pub struct ExpectedFailure {
     pub seed: u64,
-    /// The flag that it is run with, if any.
-    pub addition: Option<&'static str>,
+    pub kind: Kind,
     pub complaint: &'static str,
 }
 

@@ -7,6 +7,7 @@
 mod cluster;
 mod guest;
 mod judge;
+mod kinds;
 mod logging;
 mod restores;
 pub mod storm;
@@ -14,6 +15,7 @@ mod swarm;
 
 pub use cluster::{Cluster, Layout, Member, Server};
 pub use guest::{Guest, follow_to_its_thread};
+pub use kinds::{Kind, SWEEP};
 pub use logging::print_logs;
 pub use restores::{Tally, run_seed_with_restores};
 pub use swarm::{

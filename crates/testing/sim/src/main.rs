@@ -1,40 +1,42 @@
 //! Runs many seeds, or replays one with its logs.
 
 mod expected_failures;
+mod replay;
+mod sweep;
 
 use std::ops::Range;
-use std::process::{Command, ExitCode};
-use std::sync::atomic::{AtomicU64, Ordering};
-use std::sync::mpsc::{self, RecvTimeoutError};
-use std::time::{Duration, Instant};
+use std::process::ExitCode;
 
 use clap::Parser;
+use kelpie_sim::{Kind, SWEEP};
 use tracing::Level;
-
-use crate::expected_failures::EXPECTED_FAILURES;
 
 /// The system's allocator took a fifth of a seed's time.
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
-/// A run of a seed that takes this much real time is in a loop that lets no virtual time pass. Time in which the
-/// machine had no core for it doesn't count, so that seeds can run at the lowest priority.
-const SEED_TIME_MAX: Duration = Duration::from_secs(120);
-
 /// Simulates whole Kelpie clusters under faults, and checks every answer against the promises.
 #[derive(Parser)]
+#[command(group = clap::ArgGroup::new("which").required(true))]
 struct Arguments {
     /// Run these seeds, such as 0..1000, and list those that fail.
-    #[arg(long, value_parser = parse_range, required_unless_present = "seed", conflicts_with = "seed")]
+    #[arg(long, value_parser = parse_range, group = "which")]
     seeds: Option<Range<u64>>,
+    /// Run the seeds of every kind that CI runs, or only this percentage of them.
+    #[arg(long, value_name = "PERCENT", group = "which", conflicts_with = "Additions")]
+    #[arg(num_args = 0..=1, default_missing_value = "100", value_parser = clap::value_parser!(u64).range(1..=100))]
+    sweep: Option<u64>,
+    /// Begin each kind of the sweep at this seed, to hunt among seeds that CI doesn't run.
+    #[arg(long, default_value = "0", conflicts_with_all = ["seed", "seeds"])]
+    from: u32,
     /// How many seeds to run at once [default: one for each core].
     #[arg(long)]
-    jobs: Option<usize>,
+    jobs: Option<std::num::NonZeroUsize>,
     /// Also print each seed's trace and CPU time. A change that only moves code keeps every trace.
     #[arg(long, conflicts_with = "seed")]
     traces: bool,
     /// Replay one seed, with its logs.
-    #[arg(long)]
+    #[arg(long, group = "which")]
     seed: Option<u64>,
     #[command(flatten)]
     additions: Additions,
@@ -48,13 +50,13 @@ struct Arguments {
 #[group(multiple = false)]
 struct Additions {
     // Finds jams on full drives: 4 of 1,000 seeds failed on 6fbfada. Off so that a plain seed keeps its
-    // schedule; `scripts/test` runs some seeds with it. Turn it on after a change to how space is counted or
+    // schedule; the sweep has some seeds with it. Turn it on after a change to how space is counted or
     // freed. See `journal/new-faults.md`.
     /// End each seed with guests that fill the drives.
     #[arg(long)]
     fill: bool,
     // Finds what plain seeds miss: on 6fbfada, 33 of 1,500 failed with it and none without. Off so that a
-    // plain seed keeps its schedule; `scripts/test` runs some seeds with it. Turn it on after a change to
+    // plain seed keeps its schedule; the sweep has some seeds with it. Turn it on after a change to
     // membership, takeovers or repair. See `journal/new-faults.md`.
     /// Add operators' commands, old folders and slow syncs to each seed's faults.
     #[arg(long)]
@@ -70,17 +72,32 @@ struct Additions {
     #[arg(long)]
     runs: bool,
     // Reaches the rules for hot spots, which need more members than a plain seed has. Off because such seeds take
-    // longer; `scripts/test` runs some. Turn it on after a change to calls' limits or to how nodes are marked down.
+    // longer; the sweep has some. Turn it on after a change to calls' limits or to how nodes are marked down.
     // See `journal/loosened-tests.md`.
     /// Give each seed 12 to 16 nodes, and more slow links.
     #[arg(long)]
     fleet: bool,
     // Finds histories that mix. Off because it is a schedule of its own, with none of the other faults;
-    // `scripts/test` runs some seeds with it. Turn it on after a change to branches, eras, takeovers or how
+    // the sweep has some seeds with it. Turn it on after a change to branches, eras, takeovers or how
     // stores are admitted. See `journal/random-restores.md`.
     /// Instead, restore whole clusters to backups, drill them, and have the other histories' files turn up.
     #[arg(long)]
     restores: bool,
+}
+
+impl Additions {
+    fn kind(self) -> Kind {
+        let Self { fill, chores, resumes, runs, fleet, restores } = self;
+        let flags = [
+            (fill, Kind::Fill),
+            (chores, Kind::Chores),
+            (resumes, Kind::Resumes),
+            (runs, Kind::Runs),
+            (fleet, Kind::Fleet),
+            (restores, Kind::Restores),
+        ];
+        flags.into_iter().find_map(|(is_given, kind)| is_given.then_some(kind)).unwrap_or(Kind::Plain)
+    }
 }
 
 fn parse_range(text: &str) -> Result<Range<u64>, String> {
@@ -89,124 +106,19 @@ fn parse_range(text: &str) -> Result<Range<u64>, String> {
 }
 
 fn main() -> ExitCode {
-    let arguments = Arguments::parse();
-    let cores = || std::thread::available_parallelism().map_or(1, usize::from);
-    match (arguments.seed, arguments.seeds) {
-        (Some(seed), _) => replay(seed, arguments.log, arguments.additions),
-        (None, seeds) => {
-            let jobs = arguments.jobs.unwrap_or_else(cores);
-            run_all(seeds.unwrap_or_default(), jobs, arguments.additions, arguments.traces)
-        }
-    }
-}
-
-fn replay(
-    seed: u64,
-    level: Level,
-    Additions { fill, chores, resumes, runs, fleet, restores }: Additions,
-) -> ExitCode {
-    kelpie_sim::print_logs(level);
-    if restores {
-        let tally = within_time_limit(|| kelpie_sim::run_seed_with_restores(seed));
-        println!("{tally:?}");
-        print_trace(tally.trace);
+    let Arguments { seeds, sweep, from, jobs, traces, seed, additions, log } = Arguments::parse();
+    if let Some(seed) = seed {
+        kelpie_sim::print_logs(log);
+        replay::run(additions.kind(), seed);
         return ExitCode::SUCCESS;
     }
-    let run = match (fill, chores) {
-        (true, _) => kelpie_sim::run_seed_and_fill,
-        (_, true) => kelpie_sim::run_seed_with_chores,
-        _ if resumes => kelpie_sim::run_seed_with_resumes,
-        _ if runs => kelpie_sim::run_seed_with_runs,
-        _ if fleet => kelpie_sim::run_seed_in_a_fleet,
-        _ => kelpie_sim::run_seed,
-    };
-    let summary = within_time_limit(|| run(seed));
-    summary.unchecked.iter().for_each(|ok| within_time_limit(|| ok.check()));
-    println!("{summary:?}");
-    print_trace(summary.trace);
-    ExitCode::SUCCESS
-}
-
-/// This is a replay's last line, which `--traces` passes on.
-fn print_trace(trace: u64) {
-    println!("trace {trace:016x}, {:.2} s of CPU", scheduler_time(0).as_secs_f64());
-}
-
-/// How long the main thread has been ready to run, and has not been running.
-fn time_without_a_core() -> Duration {
-    scheduler_time(1)
-}
-
-fn scheduler_time(field: usize) -> Duration {
-    let statistics = std::fs::read_to_string("/proc/self/schedstat").unwrap_or_default();
-    Duration::from_nanos(statistics.split(' ').nth(field).and_then(|nanos| nanos.parse().ok()).unwrap_or(0))
-}
-
-fn within_time_limit<T>(run: impl FnOnce() -> T) -> T {
-    let (_running, ended) = mpsc::channel::<()>();
-    let (began, waited_before) = (Instant::now(), time_without_a_core());
-    let time_taken = move || (began.elapsed() + waited_before).saturating_sub(time_without_a_core());
-    std::thread::spawn(move || {
-        while ended.recv_timeout(SEED_TIME_MAX.saturating_sub(time_taken())) == Err(RecvTimeoutError::Timeout)
-        {
-            if time_taken() >= SEED_TIME_MAX {
-                eprintln!("still running after {SEED_TIME_MAX:?} of real time");
-                std::process::exit(1);
-            }
-        }
-    });
-    run()
-}
-
-/// Each seed gets a process of its own, because a node that panics aborts.
-fn run_all(
-    seeds: Range<u64>,
-    jobs: usize,
-    Additions { fill, chores, resumes, runs, fleet, restores }: Additions,
-    prints_traces: bool,
-) -> ExitCode {
-    let program = std::env::current_exe().expect("this program has a path");
-    let (next, failed, began) = (AtomicU64::new(seeds.start), AtomicU64::new(0), Instant::now());
-    let flags = [
-        (fill, "--fill"),
-        (chores, "--chores"),
-        (resumes, "--resumes"),
-        (restores, "--restores"),
-        (runs, "--runs"),
-        (fleet, "--fleet"),
-    ];
-    let addition = flags.into_iter().find_map(|(is_given, flag)| is_given.then_some(flag));
-    let work = || {
-        while let seed = next.fetch_add(1, Ordering::Relaxed)
-            && seed < seeds.end
-        {
-            let mut child = Command::new(&program);
-            child.args(["--log", "error", "--seed", &seed.to_string()]).env("RUST_BACKTRACE", "0");
-            let output = child.args(addition).output().expect("this program can be run again");
-            let complaint = String::from_utf8_lossy(&output.stderr);
-            let expected = EXPECTED_FAILURES.iter().find(|it| (it.seed, it.addition) == (seed, addition));
-            if output.status.success() {
-                if prints_traces {
-                    let trace = String::from_utf8_lossy(&output.stdout);
-                    println!("seed {seed}: {}", trace.lines().last().unwrap_or_default());
-                }
-                if expected.is_some() {
-                    failed.fetch_add(1, Ordering::Relaxed);
-                    println!("seed {seed}: passed, but expected_failures.rs lists it");
-                }
-            } else if let Some(expected) = expected.filter(|it| complaint.contains(it.complaint)) {
-                println!("seed {seed}: failed as expected, with a known bug: {}", expected.complaint);
-            } else {
-                failed.fetch_add(1, Ordering::Relaxed);
-                let lines = complaint.lines().filter(|line| !line.is_empty() && !line.starts_with("note:"));
-                let lines: Vec<_> =
-                    lines.map(|line| line.split("panicked at ").last().unwrap_or(line)).collect();
-                println!("seed {seed}: {}", lines.join(" "));
-            }
+    let batches = match (seeds, sweep) {
+        (Some(seeds), _) => vec![(additions.kind(), seeds)],
+        (None, percent) => {
+            let (from, percent) = (u64::from(from), percent.expect("one of the three is required"));
+            SWEEP.iter().map(|&(kind, count)| (kind, from..from + (count * percent).div_ceil(100))).collect()
         }
     };
-    std::thread::scope(|scope| (0..jobs).for_each(|_| _ = scope.spawn(work)));
-    let failed = failed.into_inner();
-    println!("{failed} of {} seeds failed unexpectedly, in {:.0?}", seeds.end - seeds.start, began.elapsed());
-    if failed == 0 { ExitCode::SUCCESS } else { ExitCode::FAILURE }
+    let jobs = jobs.or_else(|| std::thread::available_parallelism().ok()).map_or(1, usize::from);
+    if sweep::run(batches, jobs, traces) { ExitCode::SUCCESS } else { ExitCode::FAILURE }
 }

@@ -17,7 +17,7 @@ pub use bounds::scaled_bounds;
 use futures::future::join_all;
 use kelpie_env::{Bound, BoundCounts, Signal};
 use kelpie_node_api::{CheckOptions, Control};
-use nemesis::{Moment, Moments, Nemesis};
+use nemesis::{Moment, Moments, Nemesis, Replay};
 pub use plan::Extras;
 use plan::Plan;
 pub use stage::Work;
@@ -123,18 +123,24 @@ pub struct UncheckedOk {
 }
 
 impl UncheckedOk {
-    /// Runs the seed again as far as that, and checks them.
+    /// Runs their seed again as far as the last of them, and checks the copies at each.
+    ///
+    /// A check changes what follows it. So at each but the last, `fork` must copy the process, and say whether this
+    /// is the copy. That makes the check, and exits.
     ///
     /// # Panics
     /// If a copy is missing.
-    pub fn check(self) {
-        tracing::info!("running the seed again, to check the copies at {:?}", self.moment);
-        let plan = self.variant.draw(self.seed);
-        Cluster::simulate(self.seed, plan.layout.clone(), async |cluster| {
-            let ended = Rc::new(Signal::default());
+    pub fn check_all(oks: &[Self], fork: impl Fn() -> bool + 'static) {
+        let Some(last) = oks.last() else { return };
+        assert!(oks.iter().all(|ok| (ok.seed, ok.variant) == (last.seed, last.variant)));
+        tracing::info!("running the seed again, to check the copies at {oks:?}");
+        let plan = last.variant.draw(last.seed);
+        Cluster::simulate(last.seed, plan.layout.clone(), async |cluster| {
+            let (due, ended) = (oks.iter().map(|ok| ok.moment).collect(), Rc::new(Signal::default()));
+            let replay = Replay { due, fork: Box::new(fork), ended: ended.clone() };
             let again = async {
-                perform(cluster, plan, Moments::ending_at(self.moment, ended.clone())).await;
-                panic!("the seed ran differently the second time, and never came to {self:?}");
+                perform(cluster, plan, Moments::of(replay)).await;
+                panic!("the seed ran differently the second time, and never came to {last:?}");
             };
             kelpie_env::race(ended.notified(), again).await;
         });

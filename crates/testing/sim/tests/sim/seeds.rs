@@ -1,6 +1,8 @@
-//! A sample of seeds. `kelpie-sim --seeds` runs thousands.
+//! A sample of seeds. `kelpie-sim --sweep` runs thousands.
 
-use kelpie_sim::{Extras, run_seed, run_seed_and_fill, run_seed_with_chores, run_seed_with_restores};
+use kelpie_sim::{
+    Extras, Kind, SWEEP, run_seed, run_seed_and_fill, run_seed_with_chores, run_seed_with_restores,
+};
 
 #[test]
 fn a_seed_replays_exactly() {
@@ -25,15 +27,10 @@ fn seeds_keep_the_promises_and_probe_fenced_handles() {
 }
 
 #[test]
-fn the_sweep_has_64_seeds_without_extras_for_each_core() {
-    let script = include_str!("../../../../../scripts/test");
-    let per_core = script.lines().find_map(|line| line.strip_prefix("SEEDS_PER_CORE=")?.parse().ok());
-    let (per_core, mut plain): (u64, u64) = (per_core.expect("the script sets it"), 0);
-    for cores in 1..=64 {
-        let seeds = (cores - 1) * per_core..cores * per_core;
-        plain += seeds.filter(|&seed| Extras::of(seed) == Extras::NONE).count() as u64;
-        assert!(plain >= 64 * cores, "only {plain} on {cores} cores");
-    }
+fn the_sweep_has_2048_seeds_without_extras() {
+    let (_, count) = *SWEEP.iter().find(|(kind, _)| *kind == Kind::Plain).unwrap();
+    let plain = (0..count).filter(|&seed| Extras::of(seed) == Extras::NONE).count();
+    assert!(plain >= 2048, "only {plain}");
 }
 
 #[test]

@@ -2,8 +2,9 @@
 //!
 //! A check takes time and writes disks back, which would blunt a fault that is to strike in that very instant. So
 //! a run may leave an `ok` unchecked. The seed is then run again as far as that `ok`, and ends with the check.
+//! One such replay serves for several, if at each but the last a copy of the process makes the check.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::rc::Rc;
 use std::time::Duration;
 
@@ -34,13 +35,21 @@ pub struct Moments {
     count: u64,
     /// Those at which some disk's copies weren't checked, by their numbers.
     unchecked: BTreeMap<u64, Moment>,
-    /// Where this run is to end with a check, and how it says that it has.
-    last: Option<(Moment, Rc<Signal>)>,
+    replay: Option<Replay>,
+}
+
+/// A second run, which makes the checks that the first left out.
+pub struct Replay {
+    /// In order. The run ends with the check of the last.
+    pub due: VecDeque<Moment>,
+    /// Copies the process, and says whether this is the copy.
+    pub fork: Box<dyn Fn() -> bool>,
+    pub ended: Rc<Signal>,
 }
 
 impl Moments {
-    pub fn ending_at(moment: Moment, ended: Rc<Signal>) -> Self {
-        Self { last: Some((moment, ended)), ..Self::default() }
+    pub fn of(replay: Replay) -> Self {
+        Self { replay: Some(replay), ..Self::default() }
     }
 
     pub fn unchecked(&self) -> Vec<Moment> {
@@ -54,10 +63,14 @@ impl Nemesis {
         let moment = Moment { number: self.moments.count, trace: self.cluster.world.trace() };
         self.moments.count += 1;
         self.moments.unchecked.insert(moment.number, moment);
-        let Some((last, ended)) = self.moments.last.take_if(|(last, _)| last.number == moment.number) else {
+        let Some(replay) = &mut self.moments.replay else { return };
+        let Some(due) = replay.due.pop_front_if(|due| due.number == moment.number) else { return };
+        assert_eq!(moment, due, "the seed ran differently the second time");
+        let (is_last, ended) = (replay.due.is_empty(), replay.ended.clone());
+        if !is_last && !(replay.fork)() {
             return;
-        };
-        assert_eq!(moment, last, "the seed ran differently the second time");
+        }
+        tracing::info!("checking the copies at {moment:?}");
         let deadline = self.cluster.rt().now() + RECOVERY;
         while !self.check_copies().await {
             assert!(
@@ -65,6 +78,9 @@ impl Nemesis {
                 "stuck: a disk can't be checked though health was ok"
             );
             self.cluster.sleep(Duration::from_millis(250)).await;
+        }
+        if !is_last {
+            std::process::exit(0);
         }
         ended.notify();
         std::future::pending().await

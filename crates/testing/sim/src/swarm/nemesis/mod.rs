@@ -21,7 +21,7 @@ use std::time::Duration;
 
 use budget::Budget;
 pub use chores::Chore;
-pub use copies::{Moment, Moments};
+pub use copies::{Moment, Moments, Replay};
 pub use drives::DriveFault;
 pub use faults::Fault;
 pub use filling::Filling;
