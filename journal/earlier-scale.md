@@ -1,6 +1,6 @@
 # Scale, at earlier commits
 
-Each figure names its commit. [The manual](../docs/scale.md) has the present ones.
+Each figure names its commit. [The manual](../docs/scale.md) has the present ones. The scripts `crowd`, `many-objects`, `storm` and `storm-report` have since been deleted, and c533d1cd has them.
 
 ## Losing a host and a rack, simulated
 
