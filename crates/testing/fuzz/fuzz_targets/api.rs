@@ -9,9 +9,9 @@ use std::net::{Shutdown, TcpStream};
 use std::sync::LazyLock;
 use std::time::Duration;
 
+use kelpie_fuzz as _;
 use kelpie_http_api::Server;
 use kelpie_stub_node::{Caller, Pretend};
-use kelpie_fuzz as _;
 
 const SECRET: &[u8] = b"sixteen letters!";
 
@@ -40,8 +40,9 @@ fn over_tls(request: &[u8], whole: bool) -> Vec<u8> {
 
 fn with_token(method: &str, target: &str, body: &[u8]) -> Vec<u8> {
     let (token, length) = (&CALLER.token, body.len());
-    let head =
-        format!("{method} {target} HTTP/1.0\r\nauthorization: Bearer {token}\r\ncontent-length: {length}\r\n\r\n");
+    let head = format!(
+        "{method} {target} HTTP/1.0\r\nauthorization: Bearer {token}\r\ncontent-length: {length}\r\n\r\n"
+    );
     over_tls(&[head.as_bytes(), body].concat(), true)
 }
 

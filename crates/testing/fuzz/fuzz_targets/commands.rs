@@ -8,9 +8,9 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use arbitrary::Arbitrary;
-use kelpie_node_api::{ClusterCommand, Control, DiskCommand, Error, Exports, Limits, Volume};
 use kelpie_fuzz::cluster::{Cluster, execute};
 use kelpie_node::{Handle, Node};
+use kelpie_node_api::{ClusterCommand, Control, DiskCommand, Error, Exports, Limits, Volume};
 
 /// Mostly small, and otherwise near where something might overflow.
 #[derive(Arbitrary, Clone, Copy, Debug)]

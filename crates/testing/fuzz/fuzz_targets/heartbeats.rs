@@ -9,11 +9,11 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use kelpie_env::{Address, Datagrams, Local, Message, Service};
-use kelpie_sim_env::{Process, World};
 use kelpie_fuzz::Splice;
 use kelpie_fuzz::cluster::membership_config;
 use kelpie_membership::Membership;
 use kelpie_os::{DatagramKey, Secret};
+use kelpie_sim_env::{Process, World};
 
 type Sent = Rc<RefCell<Vec<(Address, Vec<u8>)>>>;
 
@@ -40,7 +40,8 @@ impl Service for Serve {
 }
 
 async fn start(process: Process, index: usize, sent: Sent) -> Membership {
-    let (membership, heartbeats) = Membership::open(process.env(), membership_config(index), async |_| Ok(())).await.unwrap();
+    let (membership, heartbeats) =
+        Membership::open(process.env(), membership_config(index), async |_| Ok(())).await.unwrap();
     process.serve(Rc::new(Serve(membership.clone())));
     process.spawn(heartbeats.run(process.rt(), Rc::new(Tap(process.datagrams(), sent))));
     membership.join(async || {}).await.unwrap();

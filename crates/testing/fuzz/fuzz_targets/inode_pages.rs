@@ -4,7 +4,7 @@
 #![no_main]
 
 use kelpie_fuzz as _;
-use kelpie_inode::{Directory, Checkpoint, Op, Page, stored};
+use kelpie_inode::{Checkpoint, Directory, Op, Page, stored};
 use kelpie_types::{BLOCKS_PER_OBJECT, BlockData, codec};
 
 macro_rules! decode {

@@ -11,7 +11,10 @@ use kelpie_membership::Membership;
 
 async fn run(env: Env) {
     let rt = env.rt.clone();
-    let Ok((membership, _heartbeats)) = Membership::open(env, membership_config(0), async |_| Ok(())).await else { return };
+    let Ok((membership, _heartbeats)) = Membership::open(env, membership_config(0), async |_| Ok(())).await
+    else {
+        return;
+    };
     // A forged epoch can make it a member that waits for others.
     if let Ok(Ok(())) = rt.timeout(Duration::from_secs(10), membership.join(async || {})).await {
         rt.sleep(Duration::from_secs(1)).await;

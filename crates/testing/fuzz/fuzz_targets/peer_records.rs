@@ -22,7 +22,9 @@ const BODY_SIZE_MAX: usize = (1 << 14) + 256;
 #[derive(Arbitrary, Debug)]
 enum Content {
     Data(Vec<u8>),
-    KeyUpdate { wants_ours: bool },
+    KeyUpdate {
+        wants_ours: bool,
+    },
     /// It ends with its type.
     Any(Vec<u8>),
 }
@@ -50,7 +52,8 @@ fn seal(generation: u8, sequence: u128, mut body: Vec<u8>) -> Vec<u8> {
 
 /// The stream, the data before its first record that must be refused, and whether it has one.
 fn send(records: Vec<(Content, u16)>) -> (Vec<u8>, Vec<u8>, bool) {
-    let (mut stream, mut data, mut is_bad, mut generation, mut sequence) = (Vec::new(), Vec::new(), false, 0, 0);
+    let (mut stream, mut data, mut is_bad, mut generation, mut sequence) =
+        (Vec::new(), Vec::new(), false, 0, 0);
     for (content, padding) in records.into_iter().take(16) {
         let inner = match content {
             Content::Data(bytes) => [bytes, vec![APPLICATION_DATA]].concat(),

@@ -98,9 +98,11 @@ fn script() -> Vec<(FrontendReq, Vec<u8>, &'static [Shared])> {
 
 /// Its ring offers one read.
 fn guest_memory() -> Vec<u8> {
-    let descriptor = |address, length: u64, flags: u64, next: u64| words(&[address, length | flags << 32 | next << 48]);
+    let descriptor =
+        |address, length: u64, flags: u64, next: u64| words(&[address, length | flags << 32 | next << 48]);
     let mut image =
-        [descriptor(REQUEST, 16, 1, 1), descriptor(1024, 512, 3, 2), descriptor(REQUEST + 16, 1, 2, 0)].concat();
+        [descriptor(REQUEST, 16, 1, 1), descriptor(1024, 512, 3, 2), descriptor(REQUEST + 16, 1, 2, 0)]
+            .concat();
     image.resize(REQUEST as usize + 32, 0);
     image[AVAILABLE as usize + 2] = 1;
     image
@@ -131,7 +133,8 @@ fn send(qemu: &UnixStream, bytes: &[u8], files: &[BorrowedFd]) {
 /// Opens the disk until it is sent a request, and ends the relay from then on. So no request waits for ever.
 fn act_as_node(relay: &SocketAddr) -> io::Result<std::convert::Infallible> {
     let version = Version { writer: 1, writes: 0 };
-    let mut verdict = Verdict::Opened(Disk { size: 1 << 20, version, id: 1, serial: [0; 20], identity: Some(1) });
+    let mut verdict =
+        Verdict::Opened(Disk { size: 1 << 20, version, id: 1, serial: [0; 20], identity: Some(1) });
     loop {
         let (mut link, mut header) = (UnixStream::connect_addr(relay)?, [0; Hello::HEADER_SIZE]);
         link.read_exact(&mut header)?;
@@ -155,8 +158,12 @@ libfuzzer_sys::fuzz_target!(|input: Input| {
     let shared = [memory.as_fd(), log.as_fd(), event.as_fd(), notices.0.as_fd()];
 
     let (script, (qemu, connection)) = (script(), UnixStream::pair().unwrap());
-    let honest = (0..input.honest % (script.len() as u8 + 1))
-        .map(|example| Step { example, files: None, splices: Vec::new(), edits_header: false });
+    let honest = (0..input.honest % (script.len() as u8 + 1)).map(|example| Step {
+        example,
+        files: None,
+        splices: Vec::new(),
+        edits_header: false,
+    });
     for Step { example, files, splices, edits_header } in honest.chain(input.steps).take(STEPS_MAX) {
         let (request, body, usual_files) = &script[usize::from(example) % script.len()];
         let edit = |mut bytes, is_due: bool| {
@@ -177,7 +184,15 @@ libfuzzer_sys::fuzz_target!(|input: Input| {
         scope.spawn(|| act_as_node(&address));
         let mappings = mappings_of([&memory, &log]);
         let machine = input.is_declared.then_some(kelpie_node_api::Machine::Other);
-        Device::serve(connection.as_fd(), listener.as_fd(), 1, input.is_read_only, machine, mappings, |_, _| ());
+        Device::serve(
+            connection.as_fd(),
+            listener.as_fd(),
+            1,
+            input.is_read_only,
+            machine,
+            mappings,
+            |_, _| (),
+        );
         drop(listener);
     });
 });

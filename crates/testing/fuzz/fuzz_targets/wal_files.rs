@@ -34,7 +34,10 @@ async fn fill(env: Env) {
 }
 
 async fn examine(env: Env, forged: bool) {
-    let Ok((wal, recovered)) = Wal::open(env.rt.clone(), env.folder.clone(), env.run_dir.marker("wal")).await else { return };
+    let Ok((wal, recovered)) = Wal::open(env.rt.clone(), env.folder.clone(), env.run_dir.marker("wal")).await
+    else {
+        return;
+    };
     let mut found = BTreeMap::new();
     for (key, _) in &recovered.entries {
         found.insert(*key, wal.read(*key).await);

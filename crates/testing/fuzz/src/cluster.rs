@@ -6,9 +6,9 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use kelpie_env::{Local, Message, Service};
-use kelpie_sim_env::{Process, World};
-use kelpie_node_api::{Control, DiskCommand, Error, Volume};
 use kelpie_node::Node;
+use kelpie_node_api::{Control, DiskCommand, Error, Volume};
+use kelpie_sim_env::{Process, World};
 
 pub struct Cluster {
     pub nodes: Vec<Rc<Node>>,
@@ -47,7 +47,23 @@ pub fn membership_config(index: usize) -> kelpie_membership::Config {
 }
 
 async fn start(process: Process, index: usize, requests: Rc<RefCell<Vec<Bytes>>>) -> Rc<Node> {
-    let config = kelpie_node::Config { membership: membership_config(index), drives: kelpie_node::DrivesConfig { data_path: "/data".into(), paths: Vec::new(), repair_after: std::time::Duration::MAX }, cache_size: 32 << 20, gateway_threads: 2, staging: Default::default(), slow_request: std::time::Duration::from_millis(50), scrub_period: kelpie_node::SCRUB_PERIOD_DEFAULT, url_template: Some(kelpie_node_api::UrlTemplate { before: "nbd://node/".into(), after: String::new() }) };
+    let config = kelpie_node::Config {
+        membership: membership_config(index),
+        drives: kelpie_node::DrivesConfig {
+            data_path: "/data".into(),
+            paths: Vec::new(),
+            repair_after: std::time::Duration::MAX,
+        },
+        cache_size: 32 << 20,
+        gateway_threads: 2,
+        staging: Default::default(),
+        slow_request: std::time::Duration::from_millis(50),
+        scrub_period: kelpie_node::SCRUB_PERIOD_DEFAULT,
+        url_template: Some(kelpie_node_api::UrlTemplate {
+            before: "nbd://node/".into(),
+            after: String::new(),
+        }),
+    };
     let (opening, heartbeats) = Node::open(process.env(), config).await.expect("the folder is empty");
     process.serve(Rc::new(Tap(opening.service(), requests)));
     process.spawn(heartbeats.run(process.rt(), process.datagrams()));
@@ -56,7 +72,8 @@ async fn start(process: Process, index: usize, requests: Rc<RefCell<Vec<Bytes>>>
 
 impl Cluster {
     pub fn start() -> Self {
-        let mut cluster = Self { nodes: Vec::new(), requests: Vec::new(), processes: Vec::new(), world: World::new(1) };
+        let mut cluster =
+            Self { nodes: Vec::new(), requests: Vec::new(), processes: Vec::new(), world: World::new(1) };
         for index in 0..3 {
             let process = cluster.world.machine(membership_config(index).address).boot();
             let requests = Rc::default();
