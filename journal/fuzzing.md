@@ -77,7 +77,7 @@ A smoke run in CI found [bug 2860](bugs/2860-failed-requests-count-as-traffic.md
 
 None found a fault in the product. `api` ended early in its own client, whose TLS handshake a signal had interrupted. libFuzzer sends itself one every minute, so no smoke run has any. The client now connects again.
 
-Fixing the smoke run's random seed would have made CI repeatable, and would have hidden that bug. It stays random.
+Fixing the smoke run's random seed would have made CI repeatable, and would have hidden that bug. It stayed random in 0.3.0, and is now [a hash of the source](quicker-ci.md#inputs-that-the-source-fixes).
 
 ## Records, set-up and replies
 

@@ -11,7 +11,7 @@ TEST_PACKAGES=(
     libvirt-clients                                     # virsh
     curl openssl                                        # the API, as others call it
     bzip2 xz-utils zstd                                 # images to import, and released folders
-    python3-venv                                        # the linters of Python
+    python3-venv shellcheck                             # the linters of Python and shell
     systemd                                             # the package's units, and relays on sockets
     chromium nodejs                                     # the dashboard
 )
@@ -101,15 +101,24 @@ install_s3_server() {
         CARGO_PROFILE_DEV_DEBUG=false cargo install --quiet --locked --debug --features binary --root "$tools" s3s-fs@0.14.1
 }
 
+install_nextest() {
+    local tools=${CARGO_TARGET_DIR:-$PWD/target}/tools
+    export PATH=$tools/nextest/bin:$PATH
+    # It fails if it is missing, or older than .config/nextest.toml allows.
+    cargo nextest show-config version >/dev/null 2>&1 ||
+        CARGO_PROFILE_DEV_DEBUG=false cargo install --quiet --locked --debug --root "$tools/nextest" cargo-nextest@0.9.143
+}
+
 install_linters() {
     if ! { cargo fmt --version && cargo clippy --version; } >/dev/null 2>&1; then
         rustup component add rustfmt clippy
     fi
     local tools=${CARGO_TARGET_DIR:-$PWD/target}/tools/python
     [ -x "$tools/bin/mypy" ] || { python3 -m venv "$tools" && "$tools/bin/pip" install --quiet ruff==0.17.9 mypy==2.5.0; }
-    ruff() { "${CARGO_TARGET_DIR:-$PWD/target}/tools/python/bin/ruff" "$@"; }
-    mypy() { "${CARGO_TARGET_DIR:-$PWD/target}/tools/python/bin/mypy" "$@"; }
 }
+
+ruff() { "${CARGO_TARGET_DIR:-$PWD/target}/tools/python/bin/ruff" "$@"; }
+mypy() { "${CARGO_TARGET_DIR:-$PWD/target}/tools/python/bin/mypy" "$@"; }
 
 prepare_to_build() {
     if ! command -v cargo >/dev/null; then
@@ -131,6 +140,7 @@ prepare_to_test() {
     install_packages "${TEST_PACKAGES[@]}"
     fetch_package_lists
     unpack_promtool
+    install_nextest
     install_s3_server
     install_linters
 }

@@ -13,7 +13,7 @@ use std::time::Duration;
 use kelpie_nbd::Options;
 use proptest::prelude::*;
 use proptest::sample::select;
-use proptest::test_runner::{Config, RngSeed};
+use proptest::test_runner::{Config, RngSeed, TestRunner};
 use tokio::io::AsyncWriteExt;
 use tokio::sync::{Notify, Semaphore};
 use tokio::time::{Instant, sleep, sleep_until};
@@ -286,21 +286,27 @@ fn check(schedule: &Schedule, structured: bool) {
     });
 }
 
-proptest! {
-    #![proptest_config(Config {
+/// The schedules are always the same. With `proptest!`, the seed that `scripts/test` sets would replace this one.
+fn check_schedules(is_structured: bool) {
+    let config = Config {
         rng_seed: RngSeed::Fixed(1),
         failure_persistence: None,
         max_shrink_iters: 0,
         ..Config::default()
-    })]
+    };
+    let passes = |schedule| {
+        check(&schedule, is_structured);
+        Ok(())
+    };
+    TestRunner::new(config).run(&schedules(), passes).unwrap();
+}
 
-    #[test]
-    fn a_request_fails_only_when_it_may_and_is_answered_in_time(schedule in schedules()) {
-        check(&schedule, false);
-    }
+#[test]
+fn a_request_fails_only_when_it_may_and_is_answered_in_time() {
+    check_schedules(false);
+}
 
-    #[test]
-    fn the_same_holds_with_structured_replies(schedule in schedules()) {
-        check(&schedule, true);
-    }
+#[test]
+fn the_same_holds_with_structured_replies() {
+    check_schedules(true);
 }
