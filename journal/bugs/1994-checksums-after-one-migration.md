@@ -4,7 +4,7 @@ Status: open.
 
 Harm: data.
 
-Known issue: One emulated vhost-user guest failed its own checksums after a migration, once in 427, for no known reason. QEMU 7.2's emulator has also lost a page with no Kelpie. In 290 more migrations every page was compared, and none was wrong. No test repeats it.
+Known issue: One emulated vhost-user guest failed its own checksums after a migration, once in 427, for no known reason. QEMU 7.2's emulator has also lost a page with no Kelpie. In 290 more migrations, and over 1,100 with the emulated CPU halted, every page was compared, and none was wrong. No test repeats it.
 
 ## How it showed
 
@@ -22,6 +22,25 @@ None, since that run left no evidence. A repeat would say which it was:
 - A bad file is read again past the guest's cache, which tells its memory from its disk.
 
 The comparison is in the tests whose migrations are allowed only a short pause, and so take several rounds.
+
+## The relay's log, by itself
+
+With the emulated CPU halted, no page has an excuse. A script drove the disk through QEMU's test protocol in 1,106 migrations, with 6,953 readings of the log and 2.2 million reads, and no page was wrong.
+`every_page_that_a_relay_writes_during_a_migration_arrives_and_so_does_its_stamp_page` now does that, and compares all of memory. It passed 40 migrations under 7.2.22.
+It finds a planted byte. With a relay that left each read's last 512 bytes and its stamp page unlogged, its first migration had 15 wrong pages, 3 of them the stamp's.
+
+The relay's logging was then read beside QEMU 7.2's reading of it:
+
+| Suspect | Finding |
+|---|---|
+| A page that is marked before it is written | Each mark follows its write. A read's buffer is marked when it is answered, so also if logging began midway. |
+| A read that is sent again after its node's restart | It fills the whole buffer again, before the one answer. |
+| Answers as a ring stops | The used ring is marked in the turn that answers, before QEMU is told that it has stopped. |
+| Rings that start before QEMU sends the log | They take no request until it comes. A write meanwhile has all of memory marked. |
+| The stamp page, which is in no region if there is a display | QEMU takes the log in words of 256 KiB, and low memory's last word covers it. The test and a constant's assertion now pin that. |
+| A read that fails after part of its data has come | **It was unlogged,** so its buffer could differ at the destination. That is fixed, in `the_buffer_of_a_read_that_fails_is_logged`. It isn't this bug, whose guest had no I/O error. |
+
+So the cause is still unknown. None of this sees the emulated CPU's own stores.
 
 ## Tests
 
