@@ -38,7 +38,7 @@ pub enum Protocol {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 #[serde(rename_all = "lowercase")]
 pub enum Machine {
-    /// x86. Its relay keeps a stamp between 0xB4000 and 0xB8000, which on another machine may be in use.
+    /// QEMU's `pc` or `q35`. Its relay keeps a stamp between 0xB4000 and 0xB8000, which on another machine may be in use.
     Pc,
     /// It has no room for that stamp. So, as over NBD, nothing shows that it is stale if it was saved while suspended.
     Other,

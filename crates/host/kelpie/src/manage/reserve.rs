@@ -19,7 +19,7 @@ enum Outage {
 
 #[derive(Clone, Copy, clap::ValueEnum)]
 enum MachineKind {
-    /// x86, whose relay keeps a stamp in memory that a PC doesn't use. Never say this of another machine
+    /// QEMU's pc or q35, whose relay keeps a stamp in memory that a PC doesn't use. Never say this of another machine
     Pc,
     /// Anything else. As over NBD, it is for you to see that it is never restored over newer data
     Other,
