@@ -48,6 +48,11 @@ pub trait Runtime {
         None
     }
 
+    /// Whether to assert, as it runs, the invariants that cost too much for a real node.
+    fn checks_invariants(&self) -> bool {
+        false
+    }
+
     fn bounds(&self) -> Bounds;
 
     /// Counts one meeting with a limit.

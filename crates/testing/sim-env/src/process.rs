@@ -90,6 +90,10 @@ impl Runtime for Running {
         Some(delay)
     }
 
+    fn checks_invariants(&self) -> bool {
+        true
+    }
+
     fn bounds(&self) -> Bounds {
         self.host.fabric.bounds.get()
     }
