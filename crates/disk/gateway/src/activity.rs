@@ -15,7 +15,7 @@ use kelpie_node_api::{DiskLoad, DiskTraffic};
 use kelpie_types::DiskId;
 use pin_project_lite::pin_project;
 
-const WINDOW: Duration = Duration::from_secs(2);
+use crate::timeouts;
 
 /// An entry lasts for as long as some handle has the disk open.
 #[derive(Default)]
@@ -126,8 +126,9 @@ impl Activity {
             name: self.name.clone(),
             id: disk.0,
             node: node.into(),
-            iops: requests.div_ceil(WINDOW.as_secs()),
-            bytes_per_second: (recent.bytes_read + recent.bytes_written) / WINDOW.as_secs(),
+            iops: requests.div_ceil(timeouts::ACTIVITY_WINDOW.as_secs()),
+            bytes_per_second: (recent.bytes_read + recent.bytes_written)
+                / timeouts::ACTIVITY_WINDOW.as_secs(),
             mean_wait_micros: recent.waits.total().as_micros() as u64 / requests.max(1),
             in_flight: self.in_flight.get(),
             stalled_micros: stalled.as_micros() as u64,
@@ -142,11 +143,14 @@ impl Windows {
     /// Gives the present one.
     fn advance(&mut self, now: Instant) -> &mut Counts {
         let age = now - self.began;
-        if age >= WINDOW {
+        if age >= timeouts::ACTIVITY_WINDOW {
             let ended = std::mem::take(&mut self.present);
             self.total.add(&ended);
-            (self.began, self.previous) =
-                if age < 2 * WINDOW { (self.began + WINDOW, ended) } else { (now, Counts::default()) };
+            (self.began, self.previous) = if age < 2 * timeouts::ACTIVITY_WINDOW {
+                (self.began + timeouts::ACTIVITY_WINDOW, ended)
+            } else {
+                (now, Counts::default())
+            };
         }
         &mut self.present
     }

@@ -1,7 +1,6 @@
 //! Proving that copies are garbage, on any node, without disturbing the disk's writer.
 
 use std::collections::BTreeSet;
-use std::time::Duration;
 
 use kelpie_catalog::Fate;
 use kelpie_env::sabotage::{Rule, broken};
@@ -9,9 +8,7 @@ use kelpie_holder::{Garbage, LeftBehind};
 use kelpie_inode::{Census, Checkpoint, LostWrite, Meta, Proof, Suspect};
 use kelpie_types::{Branch, DiskId, ObjectId, Position, codec};
 
-use crate::{Gateway, Settle};
-
-const PATIENCE: Duration = Duration::from_secs(5);
+use crate::{Gateway, Settle, timeouts};
 
 /// What an audit is to do about some copies.
 #[derive(Default)]
@@ -56,7 +53,7 @@ impl Gateway {
     /// Whether the disk's writer confirms that no branch has followed this one. A branch is on record before it has
     /// any object, so any other that has been seen by now has ended, or was undone.
     async fn is_still_in(&self, disk: DiskId, branch: Branch) -> bool {
-        let description = self.describe_log(disk, Settle::No, self.rt().now() + PATIENCE / 2);
+        let description = self.describe_log(disk, Settle::No, self.rt().now() + timeouts::AUDIT / 2);
         broken(Rule::FreeUnknownBranches) || description.await.is_ok_and(|it| it.meta.branch() == branch)
     }
 
@@ -66,7 +63,7 @@ impl Gateway {
     /// Any committed checkpoint will do, however old: what it doesn't name of the branches that it knows, no later
     /// one can.
     pub async fn judge(&self, disk: DiskId, objects: &[ObjectId]) -> Option<Judgement> {
-        let deadline = self.peers.deadline(PATIENCE);
+        let deadline = self.peers.deadline(timeouts::AUDIT);
         let by_checkpoint = async {
             let (mut meta, as_of) = self.committed_checkpoint(disk).await?;
             let lost_writes = meta.lost_writes.clone();
@@ -103,7 +100,7 @@ impl Gateway {
         if let Ok(Some(judged)) = self.rt().deadline(deadline, by_checkpoint).await {
             return Some(judged);
         }
-        let fate = self.catalog.fate(disk, self.peers.deadline(PATIENCE)).await;
+        let fate = self.catalog.fate(disk, self.peers.deadline(timeouts::AUDIT)).await;
         (fate == Ok(Fate::Dead)).then(|| Judgement {
             garbage: vec![Garbage::Disk(disk)],
             judged: objects.len(),

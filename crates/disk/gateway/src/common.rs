@@ -7,9 +7,9 @@ use std::time::Duration;
 use kelpie_env::Bounds;
 use kelpie_node_api::NodeMetrics;
 
+use crate::background::merge::MergeThrottle;
 use crate::budget::Budget;
 use crate::cache::BlockCache;
-use crate::disk::MergeThrottle;
 use crate::inode_cache::InodeMemory;
 use crate::{Sharding, StagingPolicy};
 

@@ -5,7 +5,6 @@
 
 use std::cell::RefCell;
 use std::ops::Range;
-use std::time::Duration;
 
 use futures::{StreamExt, stream};
 use kelpie_env::{Instant, yield_now};
@@ -13,17 +12,14 @@ use kelpie_inode::{SlotDiff, Snapshot, Undecided, Unreadable, blocks_of_page, ne
 use kelpie_node_api::{ChangedRange, DiffPage, Error, IoError, PATIENCE, Refusal};
 use kelpie_types::{DiskId, Slot};
 
-use crate::image::{BLOCK, Mapped, blocks_of};
+use crate::io::image::{BLOCK, Mapped, blocks_of};
 use crate::snapshot::OpenSnapshot;
 use crate::url::Target;
-use crate::{Gateway, Settle, Url};
+use crate::{Gateway, Settle, Url, timeouts};
 
-/// A look ends with the slot that brings it to this many ranges, or to this much time.
+/// A look ends with the slot that brings it to this many ranges.
 const LOOK_RANGES_MAX: usize = 4096;
-const LOOK_TIME_MAX: Duration = Duration::from_secs(2);
 const SLOTS_AT_ONCE: usize = 8;
-const RETRY_PAUSE: Duration = Duration::from_millis(100);
-const DESCRIBE_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// Two snapshots. They stay the same two, whatever becomes of their names.
 pub(crate) struct Comparison {
@@ -116,10 +112,12 @@ impl Comparison {
             return Ok(Look::of_extents(first, Box::pin(snapshot.mapped(gateway, blocks_of(&bytes))).await?));
         }
         loop {
-            match Box::pin(self.look(gateway, bytes.clone(), gateway.rt().now() + LOOK_TIME_MAX)).await {
+            match Box::pin(self.look(gateway, bytes.clone(), gateway.rt().now() + timeouts::DIFF_LOOK_MAX))
+                .await
+            {
                 Ok(look) => return Ok(look),
                 Err(_) if self.has_lost_a_snapshot(gateway).await => return Err(IoError::Fenced),
-                Err(_) => gateway.rt().sleep(RETRY_PAUSE).await,
+                Err(_) => gateway.rt().sleep(timeouts::DIFF_RETRY).await,
             }
         }
     }
@@ -157,7 +155,7 @@ impl Comparison {
 
     /// Whether one has been deleted, or a salvage has lost the checkpoint that stored it.
     async fn has_lost_a_snapshot(&self, gateway: &Gateway) -> bool {
-        match gateway.describe(self.disk, Settle::No, gateway.rt().now() + DESCRIBE_TIMEOUT).await {
+        match gateway.describe(self.disk, Settle::No, gateway.rt().now() + timeouts::DIFF_DESCRIBE).await {
             Ok(now) => self.old.iter().chain([&self.new]).any(|snapshot| {
                 let found = now.meta.snapshot_taken(snapshot.position, snapshot.created);
                 found.is_none_or(|found| found.root != snapshot.root)

@@ -2,13 +2,12 @@
 
 use std::cell::RefCell;
 use std::collections::BTreeMap;
-use std::time::Duration;
 
 use kelpie_env::{Instant, Rt};
 use kelpie_types::DiskId;
 
-/// One line for each disk and kind of event in this time.
-const INTERVAL: Duration = Duration::from_secs(10);
+use crate::timeouts;
+
 /// Strangers can name any number of disks. Beyond this many lines in one interval, none is written.
 const TRACKED_MAX: usize = 1024;
 
@@ -30,7 +29,7 @@ impl Events {
     /// If this event is to be logged, how many like it were not since the last that was.
     pub fn admit(&self, disk: DiskId, kind: &'static str) -> Option<u64> {
         let (now, mut tallies) = (self.rt.now(), self.tallies.borrow_mut());
-        let is_recent = |tally: &Tally| now - tally.logged_at < INTERVAL;
+        let is_recent = |tally: &Tally| now - tally.logged_at < timeouts::EVENT_LOG_INTERVAL;
         let fresh = Tally { logged_at: now, skipped: 0 };
         match tallies.get_mut(&(disk, kind)) {
             Some(tally) if is_recent(tally) => {

@@ -19,10 +19,11 @@ use kelpie_types::DiskId;
 use crate::Gateway;
 use crate::activity::Activity;
 use crate::diff::Comparison;
-use crate::disk::{Client, Connection};
-use crate::image::BLOCK;
+use crate::io::client::Client;
+use crate::io::image::BLOCK;
+use crate::io::volume::Direct;
+use crate::reserved::Connection;
 use crate::url::{Target, Url, ended_if_gone};
-use crate::volume::Direct;
 
 /// A longer trim than NBD can ask for goes in pieces, so that the memory bound can hold it up between them.
 const ZEROING_MAX: u64 = 4 << 30;

@@ -4,37 +4,46 @@
 //! map, the clean cache, or the holders. In the background, checkpoints fold the log into objects.
 //!
 //! A node may have several [`Gateway`]s, its *shards*, each on a thread of its own. A disk belongs to one.
+//!
+//! | For                                                | See               |
+//! |----------------------------------------------------|-------------------|
+//! | a disk on this node, and one turn as its writer    | `disk`, `session` |
+//! | what that writer knows, and every change to it     | `state`           |
+//! | guests' reads and writes                           | `io`              |
+//! | operators' commands                                | `commands`        |
+//! | checkpoints, freeing and other work beside guests' | `background`      |
+//! | getting a disk's log, replaying it and keeping it  | `ownership`       |
+//! | a VM that has reserved a disk                      | `reserved`        |
+//! | every time limit                                   | `timeouts`        |
 
 mod activity;
 mod admission;
 mod audit;
+mod background;
 mod budget;
 mod cache;
+mod commands;
 mod common;
-mod deadlines;
 mod diff;
-mod dirty;
 mod disk;
 mod events;
-mod fairness;
 mod handle;
-mod image;
 mod inode_cache;
-mod lone_mark;
+mod io;
 mod messages;
-mod meter;
-mod order;
+mod ownership;
 mod pool;
-mod read_ahead;
-mod remote;
+mod reserved;
+mod session;
 mod sharding;
 mod shared_fetches;
 mod slab;
 mod slow;
 mod snapshot;
+mod state;
+mod timeouts;
 mod url;
 mod usage;
-mod volume;
 
 use std::cell::{Cell, OnceCell, RefCell};
 use std::collections::BTreeMap;
@@ -43,10 +52,11 @@ use std::sync::Arc;
 use std::time::Duration;
 
 pub use audit::{Judgement, garbage};
+pub use commands::claims::claim_of;
 pub use common::Common;
 use disk::Disk;
-pub use disk::{StagingPolicy, claim_of};
 pub use handle::Handle;
+pub use io::staging::StagingPolicy;
 use kelpie_catalog::Catalog;
 use kelpie_env::{Local, Pacer, Rt};
 use kelpie_holder::Objects;
@@ -81,12 +91,12 @@ pub struct Gateway {
     /// Paces the written blocks that checkpoints put in the cache.
     cache_fill: Pacer,
     budget: Arc<budget::Budget>,
-    load: fairness::ThreadLoad,
+    load: io::fairness::ThreadLoad,
     events: events::Events,
     slow_requests: slow::SlowRequests,
     staging: StagingPolicy,
     disks: RefCell<BTreeMap<DiskId, Weak<Disk>>>,
-    ledgers: meter::Ledgers,
+    ledgers: io::meter::Ledgers,
     activities: activity::Activities,
     traffic: RefCell<Traffic>,
     staged_bytes: Cell<u64>,
@@ -117,12 +127,12 @@ impl Gateway {
             cache: Rc::new(cache::Cache::new(common.blocks.clone(), inodes)),
             cache_fill: Pacer::new(peers.rt().clone(), Duration::ZERO),
             budget: common.budget.clone(),
-            load: fairness::ThreadLoad::default(),
+            load: io::fairness::ThreadLoad::default(),
             events: events::Events::new(peers.rt().clone()),
             slow_requests: slow::SlowRequests::new(peers.clone(), common.slow_request),
             staging: common.staging,
             disks: RefCell::default(),
-            ledgers: meter::Ledgers::new(peers.rt()),
+            ledgers: io::meter::Ledgers::new(peers.rt()),
             activities: activity::Activities::default(),
             traffic: RefCell::default(),
             staged_bytes: Cell::new(0),
@@ -135,17 +145,17 @@ impl Gateway {
         peers.serve_by_disk(&gateway, |it: &messages::Request| Some(it.disk), Self::answer);
         peers.serve_by_disk(
             &gateway,
-            |it: &disk::url::FindLastRollback| Some(it.0),
+            |it: &commands::last_rollback::FindLastRollback| Some(it.0),
             Self::tell_last_rollback,
         );
         peers.serve_by_disk(&gateway, |it: &messages::Yield| Some(it.disk), Self::give_way);
         peers.serve_by_disk(&gateway, |it: &messages::Reclaim| Some(it.disk), Self::reclaim);
         peers.serve_by_disk(
             &gateway,
-            |it: &disk::tail_snapshot::ReadSnapshot| Some(it.disk),
+            |it: &io::tail_snapshot::ReadSnapshot| Some(it.disk),
             Self::read_snapshot_for,
         );
-        peers.serve_by_disk(&gateway, |it: &disk::readers::NoteReader| Some(it.disk), Self::note_reader);
+        peers.serve_by_disk(&gateway, |it: &commands::readers::NoteReader| Some(it.disk), Self::note_reader);
         gateway.serve_reservations();
         gateway
     }

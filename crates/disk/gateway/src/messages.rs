@@ -10,6 +10,8 @@ use kelpie_peers::{Call, Handling, Kind};
 use kelpie_types::{DiskId, NodeId, Position, Slot};
 use serde::{Deserialize, Serialize};
 
+use crate::timeouts;
+
 #[derive(Clone, Serialize, Deserialize)]
 pub(crate) struct Request {
     pub disk: DiskId,
@@ -138,8 +140,6 @@ impl Call for Yield {
     type Reply = Yielded;
 }
 
-pub(crate) const RECLAIM_TIME_MAX: Duration = Duration::from_secs(10);
-
 /// Invites a node to take back the log of a disk that it has attached.
 #[derive(Clone, Serialize, Deserialize)]
 pub(crate) struct Reclaim {
@@ -165,6 +165,6 @@ impl Call for Reclaim {
     type Reply = Claim;
 
     fn is_well_formed(&self) -> bool {
-        self.time <= RECLAIM_TIME_MAX
+        self.time <= timeouts::RECLAIM_MAX
     }
 }

@@ -12,9 +12,7 @@ use kelpie_env::{Breakdown, Wait};
 use kelpie_node_api::NodeMetrics;
 use kelpie_peers::{Kind, Peers};
 
-const LOG_INTERVAL: Duration = Duration::from_secs(2);
-/// A log line leaves out shorter waits.
-const SHOWN_MIN: Duration = Duration::from_micros(100);
+use crate::timeouts;
 
 pub(crate) struct SlowRequests {
     peers: Peers,
@@ -76,7 +74,7 @@ impl SlowRequests {
     }
 
     fn log_later(&self) {
-        let (unlogged, pause) = (self.unlogged.clone(), self.peers.rt().sleep(LOG_INTERVAL));
+        let (unlogged, pause) = (self.unlogged.clone(), self.peers.rt().sleep(timeouts::SLOW_LOG_INTERVAL));
         self.peers.rt().spawn(async move {
             pause.await;
             for Slow { disk, request, bytes, breakdown, node, skipped } in unlogged.take() {
@@ -123,7 +121,8 @@ fn milliseconds(time: Duration) -> String {
 
 /// The longest wait first.
 fn describe(breakdown: &Breakdown) -> String {
-    let mut waits: Vec<_> = breakdown.iter().filter(|&(_, time)| time >= SHOWN_MIN).collect();
+    let mut waits: Vec<_> =
+        breakdown.iter().filter(|&(_, time)| time >= timeouts::SLOW_WAIT_SHOWN_MIN).collect();
     waits.sort_by_key(|&(_, time)| std::cmp::Reverse(time));
     let parts = waits.into_iter().map(|(wait, time)| format!("{} {}", name(wait), milliseconds(time)));
     parts.collect::<Vec<_>>().join(", ")

@@ -4,23 +4,16 @@
 
 use std::cell::Cell;
 use std::ops::Range;
-use std::time::Duration;
 
 use bytes::Bytes;
 use kelpie_inode::{Inode, Snapshot};
 use kelpie_node_api::{IoError, Refusal};
 use kelpie_types::{BLOCK_SIZE, DiskId, ObjectId};
 
-use crate::disk::readers::Lease;
-use crate::disk::tail_snapshot::{ReadSnapshot, SnapshotReply, Wanted};
-use crate::image::{Gathered, Mapped};
-use crate::{Gateway, Settle};
-
-const RETRY: Duration = Duration::from_millis(50);
-/// How long the disk's writer gets to say whether the snapshot still exists.
-const WRITER_PATIENCE: Duration = Duration::from_secs(1);
-/// And to read one that is only in its tail.
-const READ_PATIENCE: Duration = Duration::from_secs(10);
+use crate::commands::readers::Lease;
+use crate::io::image::{Gathered, Mapped};
+use crate::io::tail_snapshot::{ReadSnapshot, SnapshotReply, Wanted};
+use crate::{Gateway, Settle, timeouts};
 
 pub(crate) struct OpenSnapshot {
     disk: DiskId,
@@ -109,7 +102,7 @@ impl OpenSnapshot {
         let blocks = blocks.start..blocks.end.min(blocks.start + wanted.blocks_max());
         let Snapshot { position, created, .. } = *self.snapshot;
         let request = ReadSnapshot { disk: self.disk, position, created, blocks, wanted };
-        let deadline = gateway.rt().now() + READ_PATIENCE;
+        let deadline = gateway.rt().now() + timeouts::SNAPSHOT_READ;
         let reply = gateway.logs.call_owner(self.disk.into(), &request, deadline).await.ok()?;
         match (&reply, wanted) {
             (SnapshotReply::Stored(root), _) => self.stored.set(Some(*root)),
@@ -133,13 +126,14 @@ impl OpenSnapshot {
                 return Ok(value);
             }
             self.deleted.set(Box::pin(self.is_deleted(gateway)).await);
-            gateway.rt().sleep(RETRY).await;
+            gateway.rt().sleep(timeouts::SNAPSHOT_RETRY).await;
         }
         Err(IoError::Fenced)
     }
 
     async fn is_deleted(&self, gateway: &Gateway) -> bool {
-        match gateway.describe(self.disk, Settle::No, gateway.rt().now() + WRITER_PATIENCE).await {
+        match gateway.describe(self.disk, Settle::No, gateway.rt().now() + timeouts::SNAPSHOT_DESCRIBE).await
+        {
             Ok(now) => {
                 let found = now.meta.snapshot_taken(self.snapshot.position, self.snapshot.created);
                 // A salvage has lost the checkpoint that stored it.

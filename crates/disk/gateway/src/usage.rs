@@ -5,7 +5,7 @@ use kelpie_node_api::DiskUsage;
 use kelpie_types::{BlockMask, DiskId};
 
 use crate::Gateway;
-use crate::image::BLOCK;
+use crate::io::image::BLOCK;
 
 impl Comparer for Gateway {
     async fn unchanged(&self, Undecided { object, earlier, later, blocks }: &Undecided) -> BlockMask {

@@ -1,0 +1,117 @@
+//! An inherited tail that doesn't fit in this node's memory for dirty data.
+//!
+//! A takeover can't be refused for that, since on full drives disks must be opened and deleted to make room. So the
+//! tail is **shed**: its bytes stay with the keepers, or with the holders if they were staged. A read fetches what it
+//! needs, and each try at write-back fetches all of it, a few disks at a time.
+
+use std::cell::Cell;
+
+use bytes::Bytes;
+use kelpie_env::race;
+use kelpie_inode::{Folded, Op, Step};
+use kelpie_types::BLOCK_SIZE;
+
+use crate::budget::Loan;
+use crate::ownership::inherit::{absent_blocks, supply};
+use crate::session::Session;
+use crate::state::dirty::{DirtyMap, Run};
+use crate::{Gateway, timeouts};
+
+const DOUBLINGS_MAX: u32 = 7;
+/// After finding no room, it waits for this many times [`timeouts::WRITE_BACK_RETRY`], unless there is a new record, which may free some.
+const RESTS: u32 = 16;
+
+#[derive(Default)]
+pub(crate) struct Shedding {
+    turns_lost: Cell<u32>,
+}
+
+/// How many bytes the record writes.
+pub(crate) fn data_bytes(step: &Step) -> u64 {
+    let written = step.blocks().filter(|_| !matches!(step.op, Op::Zero { .. }));
+    written.map_or(0, |blocks| (blocks.end - blocks.start) * BLOCK_SIZE as u64)
+}
+
+pub(crate) fn shed(step: &mut Step) {
+    if let Op::Write { serial, block } = step.op {
+        step.op =
+            Op::Shed { serial, block, count: (std::mem::take(&mut step.body).len() / BLOCK_SIZE) as u64 };
+    }
+}
+
+impl Session {
+    /// Puts back the bodies of those `steps` that were shed. `None` if some can't be had just now.
+    async fn recall(&self, mut steps: Vec<Step>) -> Option<Vec<Step>> {
+        let is_shed = |step: &Step| matches!(step.op, Op::Shed { .. });
+        let positions = Vec::from_iter(steps.iter().filter(|it| is_shed(it)).map(|step| step.position));
+        let mut bodies = self.writer.recall(&positions).await?.into_iter();
+        for step in &mut steps {
+            if let Op::Shed { serial, block, .. } = step.op {
+                (step.op, step.body) = (Op::Write { serial, block }, bodies.next()?);
+            }
+        }
+        Some(steps)
+    }
+
+    /// The `runs` of the tail, with the bytes of those that were absent. `None` if some can't be had just now.
+    pub(crate) async fn fetch_absent(&self, gateway: &Gateway, runs: Vec<Run>) -> Option<Vec<Run>> {
+        let mut positions = Vec::from_iter(runs.iter().filter(|run| run.absent).map(|run| run.position));
+        positions.sort_unstable();
+        positions.dedup();
+        let steps = positions.into_iter().map(|at| self.tail.step_at(at)).collect::<Option<Vec<_>>>()?;
+        let (disk, mut dirty) = (self.head.borrow().disk, DirtyMap::default());
+        runs.into_iter().for_each(|run| dirty.insert(run));
+        // A block each may be wanted of many long records, so only a batch of those is in memory at a time.
+        for batch in gateway.peers.batches(&steps, |step| data_bytes(step) as usize) {
+            for step in self.recall(batch.to_vec()).await? {
+                for (block, bytes) in step.blocks()?.zip(step.body.chunks(BLOCK_SIZE)) {
+                    dirty.supply(block, step.position, &Bytes::copy_from_slice(bytes));
+                }
+                if let Some(staged) = step.inherited_staging(disk) {
+                    let mut absent = absent_blocks(&dirty, &step, staged.slot);
+                    gateway.objects.load_unplaced(staged, &mut absent, &self.tail.were_promoted).await;
+                    supply(&mut dirty, staged.slot, &absent);
+                }
+            }
+        }
+        dirty.within(0..u64::MAX).map(|run| (!run.absent).then_some(run)).collect()
+    }
+
+    /// Waits for the memory to write a shed tail back.
+    pub(crate) async fn borrow_memory<'a>(&self, gateway: &'a Gateway) -> Loan<'a> {
+        let last = self.tail.last();
+        for _ in (0..RESTS).take_while(|_| self.checkpointer.is_out_of_space() && self.tail.last() == last) {
+            self.rt.sleep(timeouts::WRITE_BACK_RETRY).await;
+        }
+        gateway.budget.lend(self.throttle.share.shed()).await
+    }
+
+    /// Gives `store` the `steps` with their bodies. It may wait for holders without end, and others need the memory.
+    pub(crate) async fn store_in_turn(
+        &self,
+        gateway: &Gateway,
+        steps: &[Step],
+        store: impl AsyncFnOnce(&[Step]) -> Option<Folded>,
+    ) -> Option<Folded> {
+        let work = async {
+            let Some(steps) = self.recall(steps.to_vec()).await else {
+                // A later writer may have trimmed them. Then this ends the session.
+                drop(self.writer.confirm());
+                self.rt.sleep(timeouts::WRITE_BACK_RETRY).await;
+                return None;
+            };
+            let folded = store(&steps).await;
+            gateway.budget.note_loan_outcome(folded.is_none());
+            folded
+        };
+        let giving_way = async {
+            self.rt.sleep(timeouts::LOAN_TURN * (1 << self.shedding.turns_lost.get())).await;
+            while !gateway.budget.has_borrowers_waiting() {
+                self.rt.sleep(timeouts::WRITE_BACK_RETRY).await;
+            }
+            self.shedding.turns_lost.update(|count| (count + 1).min(DOUBLINGS_MAX));
+            None
+        };
+        race(work, giving_way).await
+    }
+}
