@@ -12,8 +12,8 @@ use kelpie_node_api::{
 };
 use kelpie_types::{BLOCK_SIZE, BLOCKS_PER_OBJECT, DiskId, ObjectId, Slot};
 
-use crate::cluster::ids_to_give_up;
-use crate::usage::QUICK_WAIT;
+use crate::admin::cluster::ids_to_give_up;
+use crate::health::usage::QUICK_WAIT;
 use crate::{Handle, Node};
 
 /// A misspelt one is refused like any other, and isn't repeated in the refusal.

@@ -3,59 +3,25 @@
 //!
 //! The binary and the simulator both start exactly this, each with its own [`Env`].
 
-mod adoption;
-mod arrivals;
-mod balancing;
-mod capacity;
-mod check;
-mod cluster;
+mod access;
+mod admin;
 mod control;
-mod create;
-mod drive_timing;
-mod drive_watch;
-mod drives;
-mod event_loop;
-mod events;
-mod gateway_state;
-mod grants;
-mod handle;
-mod holder_thread;
-mod inventory;
-mod keeper_thread;
-mod label;
-mod leaks;
-mod loads;
-mod machines;
-mod nameless;
-mod naming;
-mod reclaim;
-mod report;
-mod reservations;
-mod shards;
-mod snapshot_sockets;
-mod snapshot_tickets;
-mod socket_grants;
-mod sockets;
-mod speed;
-mod stakes;
-mod status;
-mod stopping;
-mod survey;
-mod thread_peers;
-mod tokens;
-mod upkeep;
-mod urls;
-mod usage;
+mod disks;
+mod durability;
+mod health;
+mod wiring;
 
 use std::cell::{Cell, RefCell};
 use std::rc::Rc;
 use std::time::Duration;
 
+use access::snapshot_sockets::tickets as snapshot_tickets;
+pub use access::urls::URLS_MAX;
+use access::{arrivals, grants, socket_grants, sockets, urls};
 use bytes::Bytes;
+use durability::{check, reclaim, stakes};
 use futures::FutureExt;
-pub use handle::Handle;
-use holder_thread::HolderThread;
-use keeper_thread::{OpenedKeeper, RemoteKeeper};
+use health::{drive_watch, event_loop, events, loads, speed, usage};
 use kelpie_catalog::Catalog;
 pub use kelpie_drives::{Config as DrivesConfig, DRIVES_MAX};
 use kelpie_env::{Address, Env, Folder, Instant, Local, Message, Remote, Role, Rt, Service};
@@ -68,8 +34,11 @@ use kelpie_node_api::{Histogram, PATIENCE, UrlTemplate};
 use kelpie_peers::{Peers, Sibling};
 use kelpie_types::{EpochId, NodeId};
 use kelpie_wal::Wal;
-use thread_peers::ThreadPeers;
-pub use urls::URLS_MAX;
+pub use wiring::handle::Handle;
+use wiring::holder_thread::HolderThread;
+use wiring::keeper_thread::{OpenedKeeper, RemoteKeeper};
+use wiring::thread_peers::ThreadPeers;
+use wiring::{label, shards};
 
 /// Other nodes that are stopping at the same moment may still need this one as a keeper.
 const LINGER: Duration = Duration::from_millis(200);

@@ -1,0 +1,130 @@
+//! The sockets that tokens ask for: a customer gets only a share, and a snapshot's unused socket ends with its token.
+//!
+//! A reservation's socket lasts as long as the reservation, which only a command ends.
+
+use std::cell::RefCell;
+use std::collections::BTreeMap;
+use std::rc::Rc;
+use std::time::Duration;
+
+use kelpie_env::{Signal, small_file};
+use kelpie_node_api::{Grantee, GuestSocket, Listeners, is_snapshot};
+use kelpie_peers::{Call, Handling, Kind};
+use kelpie_types::{NodeId, codec};
+use serde::{Deserialize, Serialize};
+
+use crate::Node;
+use crate::access::sockets::{CheckSocket, SOCKETS_MAX};
+
+const FILE: &str = "socket-grants";
+const LOOK_EVERY: Duration = Duration::from_secs(1);
+
+/// A [`CheckSocket`] for a token with this prefix.
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) struct CheckCustomersSocket(pub CheckSocket, pub String);
+
+impl Call for CheckCustomersSocket {
+    const KIND: Kind = Kind::CheckCustomersSocket;
+    const HANDLING: Handling = Handling::Long;
+    type Reply = Result<(), String>;
+}
+
+#[derive(Default)]
+pub(crate) struct SocketGrants {
+    /// By export. A snapshot's socket that the secret has asked for is left out.
+    owners: RefCell<BTreeMap<String, Grantee>>,
+    given: Signal,
+    saving: tokio::sync::Mutex<()>,
+}
+
+impl Node {
+    pub(crate) async fn check_customers_socket(
+        self: Rc<Self>,
+        from: NodeId,
+        CheckCustomersSocket(check, prefix): CheckCustomersSocket,
+    ) -> Result<(), String> {
+        self.check_share_of_sockets(&prefix, &check.socket, false)?;
+        self.check_socket(from, check).await
+    }
+
+    /// A customer gets only paths that are named for it, since a free one may be meant for another's VM, and only a share.
+    /// That goes by the disks' names, so that the count outlasts restarts and new tokens, as the sockets do.
+    pub(crate) fn check_share_of_sockets(
+        &self,
+        prefix: &str,
+        socket: &GuestSocket,
+        for_snapshot: bool,
+    ) -> Result<(), String> {
+        let listeners = self.sockets.listeners()?;
+        let mut all = listeners.listening();
+        all.retain(|it| is_snapshot(&it.disk) == for_snapshot);
+        // Only the disk that has the path can be given it again.
+        if all.iter().any(|it| it.socket == *socket) {
+            return Ok(());
+        }
+        if let Some(claimant) = listeners.claimant(socket).filter(|it| !it.starts_with(prefix)) {
+            return Err(format!(
+                "{} is named for {claimant:?}, which doesn't begin with {prefix}",
+                socket.path
+            ));
+        }
+        let held = all.iter().filter(|it| it.disk.starts_with(prefix)).count();
+        if held + all.len() < SOCKETS_MAX {
+            return Ok(());
+        }
+        Err(format!(
+            "the names that begin with {prefix} have their share of that node's sockets; detach some"
+        ))
+    }
+
+    /// A socket passes to whoever asked for it last, except that no token takes one from the secret.
+    pub(crate) async fn note_owner(&self, export: &str, is_new: bool, asker: Option<Grantee>) {
+        let earlier = self.socket_grants.owners.borrow_mut().remove(export);
+        let owner = asker.filter(|_| is_new || earlier.is_some());
+        let has_changed = earlier.map(|it| it.digest) != owner.as_ref().map(|it| it.digest);
+        self.socket_grants.owners.borrow_mut().extend(owner.map(|owner| (export.into(), owner)));
+        if has_changed {
+            self.socket_grants.given.notify();
+            self.save_owners().await;
+        }
+    }
+
+    async fn save_owners(&self) {
+        let _saving = self.socket_grants.saving.lock().await;
+        let body = codec::encode(&*self.socket_grants.owners.borrow());
+        if let Err(cause) = small_file::save(&*self.folder, FILE, &body).await {
+            tracing::warn!(%cause, "cannot note which tokens have sockets; after a restart only a detach closes those");
+        }
+    }
+
+    /// Before any socket can be asked for. A socket whose owner is unknown stays open.
+    pub(crate) async fn load_owners(&self) {
+        let body = small_file::load(&*self.folder, FILE).await.ok().flatten();
+        self.socket_grants
+            .owners
+            .replace(body.and_then(|body| codec::decode(&body).ok()).unwrap_or_default());
+    }
+
+    /// A running VM keeps its socket until it ends.
+    pub(crate) async fn withdraw_sockets(self: Rc<Self>, listeners: Rc<dyn Listeners>) {
+        let SocketGrants { owners, given, .. } = &self.socket_grants;
+        loop {
+            given.until(|| (!owners.borrow().is_empty()).then_some(())).await;
+            self.rt().sleep(LOOK_EVERY).await;
+            let mut kept = BTreeMap::new();
+            for open in listeners.listening() {
+                let Some(owner) = owners.borrow().get(&open.export).cloned() else { continue };
+                if open.has_client || self.is_in_force(&owner) {
+                    kept.insert(open.export, owner);
+                } else {
+                    listeners.close(&open.socket, &open.export);
+                    listeners.release(&open.socket, &open.export);
+                }
+            }
+            let count = kept.len();
+            if owners.replace(kept).len() != count {
+                self.save_owners().await;
+            }
+        }
+    }
+}

@@ -1,0 +1,279 @@
+//! `kelpie disk url`: the URLs that this process has given out. The gateway's `url.rs` has the rule that ends them.
+
+use std::cell::RefCell;
+use std::collections::BTreeMap;
+use std::rc::Rc;
+use std::sync::Arc;
+use std::time::Duration;
+
+use kelpie_env::Instant;
+use kelpie_gateway::{Settle, Url};
+use kelpie_node_api::{
+    DiskUrl, Error, Grantee, PATIENCE, Refusal, Share, Shares, Token, UrlTemplate, VolumeInfo,
+    check_export_name, parse_url_export,
+};
+use kelpie_peers::{AnyWay, Call, Handling, Kind, policy};
+use kelpie_types::{DiskId, NodeId};
+use serde::{Deserialize, Serialize};
+
+use crate::admin::cluster::id_of;
+use crate::{Handle, Node};
+
+/// Each takes about 500 bytes.
+pub const URLS_MAX: usize = 1 << 16;
+const IDLE_TIME_MIN: Duration = Duration::from_secs(3600);
+const SWEEP_INTERVAL: Duration = Duration::from_secs(60);
+/// A node that doesn't answer a ping in this long is reported as unavailable.
+const SILENCE: Duration = Duration::from_secs(3);
+
+pub(crate) struct Urls {
+    /// Unset if the node has no NBD address.
+    template: Option<UrlTemplate>,
+    entries: RefCell<BTreeMap<u128, Entry>>,
+    /// The last that has had each disk at this node. Any that had it before is dead, and needs no room.
+    last_used: RefCell<BTreeMap<DiskId, u128>>,
+    places: Shares,
+    connections: RefCell<Shares>,
+}
+
+struct Entry {
+    /// Each of its connections holds it too.
+    url: Arc<Url>,
+    /// It has had no connection since the first sweep after this.
+    seen_in_use: Instant,
+    /// Unset if it was asked for with the cluster's secret.
+    grantee: Option<Rc<Grantee>>,
+    _place: Share,
+}
+
+struct Found {
+    token: u128,
+    url: Arc<Url>,
+    grantee: Option<Rc<Grantee>>,
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) struct MakeUrl(String);
+
+impl Call for MakeUrl {
+    const KIND: Kind = Kind::MakeUrl;
+    const HANDLING: Handling = Handling::Cancellable;
+    type Reply = Result<DiskUrl, Error>;
+}
+
+policy!(MakeUrl => AnyWay { timeout: PATIENCE, silence: SILENCE });
+
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) struct MakeUrlForToken(String, Grantee);
+
+impl Call for MakeUrlForToken {
+    const KIND: Kind = Kind::MakeUrlForToken;
+    const HANDLING: Handling = Handling::Cancellable;
+    type Reply = Result<DiskUrl, Error>;
+}
+
+policy!(MakeUrlForToken => AnyWay { timeout: PATIENCE, silence: SILENCE });
+
+impl Urls {
+    pub fn new(template: Option<UrlTemplate>) -> Self {
+        let (places, connections) = (Shares::new(URLS_MAX), Shares::new(usize::MAX).into());
+        Self { template, entries: RefCell::default(), last_used: RefCell::default(), places, connections }
+    }
+
+    pub fn retain_for(&self, is_in_force: impl Fn(&Grantee) -> bool) {
+        self.entries.borrow_mut().retain(|_, entry| entry.grantee.as_deref().is_none_or(&is_in_force));
+    }
+
+    fn find(&self, export: &str, now: Instant) -> Result<Found, Refusal> {
+        let Token(token) = parse_url_export(export).ok_or(Refusal::UrlEnded)?;
+        let mut entries = self.entries.borrow_mut();
+        let entry = entries.get_mut(&token).ok_or(Refusal::UrlEnded)?;
+        entry.seen_in_use = now;
+        Ok(Found { token, url: entry.url.clone(), grantee: entry.grantee.clone() })
+    }
+
+    /// So that a dead client that keeps reconnecting costs the cluster nothing.
+    fn forget_if_ended(&self, token: u128, error: &Error) {
+        if *error == Refusal::UrlEnded.into() {
+            self.entries.borrow_mut().remove(&token);
+        }
+    }
+
+    fn note_use(&self, token: u128, url: &Url) {
+        if !url.is_for_snapshot()
+            && let Some(earlier) = self.last_used.borrow_mut().insert(url.disk, token)
+            && earlier != token
+        {
+            self.entries.borrow_mut().remove(&earlier);
+        }
+    }
+
+    fn sweep(&self, now: Instant) {
+        let mut entries = self.entries.borrow_mut();
+        entries.retain(|_, entry| {
+            if Arc::strong_count(&entry.url) > 1 {
+                entry.seen_in_use = now;
+            }
+            now - entry.seen_in_use <= IDLE_TIME_MIN + SWEEP_INTERVAL
+        });
+        self.last_used.borrow_mut().retain(|_, token| entries.contains_key(token));
+    }
+}
+
+impl Node {
+    /// To be called before any URL is opened.
+    pub fn limit_url_connections(&self, limit: usize) {
+        self.urls.connections.replace(Shares::new(limit));
+    }
+
+    pub(crate) async fn ask_for_url(
+        &self,
+        name: &str,
+        node: Option<&str>,
+        grantee: Option<Grantee>,
+    ) -> Result<DiskUrl, Error> {
+        check_export_name(name)?;
+        let view = self.peers.view();
+        let node = node.map(|node| id_of(&view, node)).transpose()?;
+        let Some(node) = node.filter(|&node| node != self.peers.me()) else {
+            return self.issue_url(name, grantee).await;
+        };
+        let reply = match grantee {
+            Some(grantee) => self.peers.call(node, MakeUrlForToken(name.into(), grantee)).await,
+            None => self.peers.call(node, MakeUrl(name.into())).await,
+        };
+        reply.map_err(|_| Error::Unavailable)?
+    }
+
+    pub(crate) async fn issue_url_for_peer(
+        self: Rc<Self>,
+        _: NodeId,
+        request: MakeUrl,
+    ) -> Result<DiskUrl, Error> {
+        self.issue_url(&request.0, None).await
+    }
+
+    pub(crate) async fn issue_url_for_peers_token(
+        self: Rc<Self>,
+        _: NodeId,
+        MakeUrlForToken(name, grantee): MakeUrlForToken,
+    ) -> Result<DiskUrl, Error> {
+        self.issue_url(&name, Some(grantee)).await
+    }
+
+    async fn issue_url(&self, name: &str, grantee: Option<Grantee>) -> Result<DiskUrl, Error> {
+        let node = || self.peers.view().name_of(self.peers.me());
+        let template = self.urls.template.as_ref().ok_or_else(|| Refusal::NoNbdAddress { node: node() })?;
+        let url = self.resolve(name, self.deadline()).await?;
+        let (places, tenant) = (&self.urls.places, grantee.as_ref().and_then(|it| it.tenant));
+        let Some(place) = places.take(tenant) else {
+            let limit = tenant.map_or(URLS_MAX, |tenant| places.held_by(tenant)) as u64;
+            return Err(Refusal::TooManyUrls { node: node(), limit }.into());
+        };
+        let token = u128::from(self.rt().random()) << u64::BITS | u128::from(self.rt().random());
+        let entry = Entry { url, seen_in_use: self.rt().now(), grantee: grantee.map(Rc::new), _place: place };
+        entry.grantee.iter().for_each(|_| self.grants.given.notify());
+        self.urls.entries.borrow_mut().insert(token, entry);
+        Ok(template.fill(Token(token)))
+    }
+
+    /// The one moment at which `NAME` or `NAME@SNAP` is looked up.
+    pub(crate) async fn resolve(&self, name: &str, deadline: Instant) -> Result<Arc<Url>, Error> {
+        let url = self.resolve_for_transfer(name, deadline).await?;
+        if url.is_for_incoming_snapshot() { Err(Refusal::NoSuchSnapshot.into()) } else { Ok(url) }
+    }
+
+    /// It also finds the snapshot that a mirror is receiving, which no NBD client or VM may have.
+    async fn resolve_for_transfer(&self, name: &str, deadline: Instant) -> Result<Arc<Url>, Error> {
+        let (disk, snapshot) = name.split_once('@').map_or((name, None), |(disk, rest)| (disk, Some(rest)));
+        let disk = DiskId(self.find(disk, deadline).await?.id);
+        let (name, snapshot) = (name.to_owned(), snapshot.map(str::to_owned));
+        self.shards
+            .on(disk, async move |shard| shard.make_url(disk, &name, snapshot.as_deref(), deadline).await)
+            .await
+    }
+
+    pub(crate) async fn open_resolved(&self, url: Arc<Url>, deadline: Instant) -> Result<Handle, Error> {
+        self.shards.open(url.disk, async move |shard| shard.open_url(url, deadline).await).await
+    }
+
+    /// The grant is checked first, so that one which has ended moves nothing, and again afterwards, since the disk may
+    /// have been given to another customer in between.
+    async fn open_granted(
+        &self,
+        url: Arc<Url>,
+        grantee: Option<Rc<Grantee>>,
+        deadline: Instant,
+    ) -> Result<Handle, Error> {
+        let disk = url.disk;
+        self.check_grant(grantee.as_deref(), disk, deadline).await?;
+        let handle = self.open_resolved(url, deadline).await?;
+        let Some(grantee) = grantee else { return Ok(handle) };
+        let handle = handle.withdrawn_by(self.grants.watch(grantee.clone(), disk));
+        self.check_grant(Some(&grantee), disk, deadline).await.map(|()| handle)
+    }
+
+    /// By a URL that nobody is told, so that it is used once.
+    pub(crate) async fn open_once(&self, name: &str, grantee: Option<Rc<Grantee>>) -> Result<Handle, Error> {
+        let deadline = self.deadline();
+        loop {
+            let url = self.resolve_for_transfer(name, deadline).await?;
+            match self.open_granted(url, grantee.clone(), deadline).await {
+                // It was rolled back, renamed or deleted in between, so this comes after that command.
+                Err(Error::Refused(Refusal::UrlEnded)) if grantee.iter().all(|it| self.is_in_force(it)) => {}
+                outcome => return outcome,
+            }
+        }
+    }
+
+    pub(crate) async fn describe_url(&self, export: &str) -> Result<VolumeInfo, Error> {
+        let Found { token, url, grantee } = self.urls.find(export, self.rt().now())?;
+        let deadline = self.deadline();
+        let described = async {
+            self.check_grant(grantee.as_deref(), url.disk, deadline).await?;
+            self.shards.on(url.disk, async move |shard| shard.describe_url(&url, deadline).await).await
+        };
+        described.await.inspect_err(|error| self.urls.forget_if_ended(token, error))
+    }
+
+    /// If the URL is a snapshot's, the names of all the snapshots of that disk.
+    pub(crate) async fn snapshots_beside_url(&self, export: &str) -> Result<Vec<String>, Error> {
+        let Found { url, grantee, .. } = self.urls.find(export, self.rt().now())?;
+        if !url.is_for_snapshot() {
+            return Ok(Vec::new());
+        }
+        let meta = self.gateway.describe(url.disk, Settle::No, self.deadline()).await?.meta;
+        self.check_grant(grantee.as_deref(), url.disk, self.deadline()).await?;
+        if !meta.visible_snapshots().any(|it| Some(it.id()) == url.snapshot_id()) {
+            return Err(Refusal::UrlEnded.into());
+        }
+        Ok(meta.visible_snapshots().map(|it| it.name.to_string()).collect())
+    }
+
+    pub(crate) async fn open_url(&self, export: &str) -> Result<Handle, Error> {
+        let Found { token, url, grantee } = self.urls.find(export, self.rt().now())?;
+        // The operator's URLs go to other people's tools too, so each is a tenant by itself.
+        let by_itself = std::array::from_fn(|index| token.rotate_right(u8::BITS * index as u32) as u8);
+        let tenant = grantee.as_ref().and_then(|it| it.tenant).unwrap_or(by_itself);
+        let share = self.urls.connections.borrow().take(Some(tenant));
+        let share = share.ok_or_else(|| Refusal::TooManyConnections {
+            node: self.peers.view().name_of(self.peers.me()),
+        })?;
+        let opened = self.open_granted(url.clone(), grantee, self.deadline()).await;
+        let handle = opened.inspect_err(|error| self.urls.forget_if_ended(token, error))?;
+        self.urls.note_use(token, &url);
+        Ok(handle.holding(share))
+    }
+
+    pub(crate) async fn end_urls(self: Rc<Self>) {
+        futures::join!(self.forget_idle_urls(), self.withdraw_grants());
+    }
+
+    /// A timer will do, since forgetting a URL can only refuse a client.
+    async fn forget_idle_urls(&self) {
+        loop {
+            self.rt().sleep(SWEEP_INTERVAL).await;
+            self.urls.sweep(self.rt().now());
+        }
+    }
+}

@@ -1,0 +1,114 @@
+//! Keeping all nodes equally full.
+//!
+//! A node tells the surveyor when its own fullness or size has changed. The surveyor then asks everybody, and has the
+//! voters agree on new weights if they are called for. So a cluster at rest spends nothing on this.
+
+use std::rc::Rc;
+use std::time::Duration;
+
+use kelpie_epoch::{Balancer, State, Usage, View};
+use kelpie_membership::Request;
+use kelpie_peers::{Call, Kind, Once, policy};
+use kelpie_types::{COPIES, Map, NodeId, Partition};
+use serde::{Deserialize, Serialize};
+
+use crate::Node;
+use crate::health::report::NodeReport;
+
+const LOOK_INTERVAL: Duration = Duration::from_secs(1);
+const CALL_TIMEOUT: Duration = Duration::from_secs(2);
+/// The changes that the surveyor is told of: in fullness, and in capacity as a factor.
+const FULLNESS_STEP: f64 = 0.005;
+const CAPACITY_STEP: f64 = 1.25;
+/// The pause between two rounds, each of which calls every node.
+const PAUSE_MIN: Duration = Duration::from_secs(1);
+const PAUSE_PER_MEMBER: Duration = Duration::from_millis(100);
+/// A busy cluster always has a little to repair. It counts as settled up to this much of one node's partitions.
+const UNSETTLED_MAX: f64 = 0.01;
+
+/// Asks the surveyor to look at the balance.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Rebalance;
+
+impl Call for Rebalance {
+    const KIND: Kind = Kind::Rebalance;
+    type Reply = ();
+}
+
+policy!(Rebalance => Once(CALL_TIMEOUT));
+
+fn has_changed(before: Usage, now: Usage) -> bool {
+    let (smaller, larger) = (before.capacity.min(now.capacity), before.capacity.max(now.capacity));
+    (now.fullness() - before.fullness()).abs() >= FULLNESS_STEP
+        || larger as f64 > smaller as f64 * CAPACITY_STEP
+}
+
+impl Node {
+    pub(crate) async fn watch_fullness(self: Rc<Self>) {
+        let mut told: Option<(NodeId, Usage)> = None;
+        self.holder.ask(async |there| there.holder.store().until_in_service().await).await;
+        loop {
+            self.rt().sleep(LOOK_INTERVAL).await;
+            let (usage, view) = (self.holder.read(|there| there.holder.usage()).await, self.peers.view());
+            let Some((surveyor, me)) = view.surveyor().zip(view.member(self.peers.me())) else { continue };
+            let assumed = match told {
+                Some((node, usage)) if node == surveyor => usage,
+                _ => Usage { used: 0, capacity: u64::from(me.auto_weight) << 20 },
+            };
+            if has_changed(assumed, usage) && self.peers.call(surveyor, Rebalance).await.is_ok() {
+                told = Some((surveyor, usage));
+            }
+        }
+    }
+
+    pub(crate) async fn rebalance(self: Rc<Self>, _: NodeId, _: Rebalance) {
+        self.balance_due.notify_one();
+    }
+
+    pub(crate) async fn keep_balance(self: Rc<Self>) {
+        let mut balancer = Balancer::default();
+        loop {
+            self.balance_due.notified().await;
+            let view = self.peers.view();
+            if view.surveyor() == Some(self.peers.me()) && !self.balance(&mut balancer, &view).await {
+                self.balance_due.notify_one();
+            }
+            self.rt().sleep(PAUSE_MIN.max(PAUSE_PER_MEMBER * view.members.len() as u32)).await;
+        }
+    }
+
+    /// Says whether the cluster is settled, and as even as it need be.
+    async fn balance(&self, balancer: &mut Balancer, view: &View) -> bool {
+        let reports = self.reports(view, |member| member.state == State::Up, &[]).await;
+        let mut usages = Map::default();
+        for (member, report) in view.members.iter().zip(&reports) {
+            let report = report.as_ref().filter(|report| !report.holder.is_loading);
+            usages.extend(report.map(|report| (member.id, report.holder.usage())));
+        }
+        let is_settled = is_settled(view, &reports);
+        let plan = balancer.plan(view, &usages, is_settled).await;
+        if plan.is_empty() {
+            return is_settled;
+        }
+        // Fitting takes a while, and the weights suit only these members.
+        if self.peers.view().members == view.members {
+            let nodes = plan.len();
+            let outcome = self.membership.request_as_of(Request::Reweigh(plan), view.number.into()).await;
+            tracing::info!(nodes, is_settled, ?outcome, "asked for new weights, to even out fullness");
+        }
+        false
+    }
+}
+
+/// Whether every node holds what this epoch gives it, and little else.
+fn is_settled(view: &View, reports: &[Option<NodeReport>]) -> bool {
+    let (mut nodes, mut objects, mut unsettled_partitions) = (0.0, 0.0, 0.0);
+    for (_, report) in view.members.iter().zip(reports).filter(|(member, _)| member.state != State::Out) {
+        let Some(report) = report.as_ref().filter(|report| report.epoch == view.number) else { return false };
+        nodes += 1.0;
+        objects += report.holder.objects as f64;
+        unsettled_partitions += report.holder.doubted_partitions as f64;
+    }
+    let partitions_per_node = f64::min(objects, f64::from(Partition::COUNT) * COPIES as f64) / nodes;
+    unsettled_partitions <= UNSETTLED_MAX * partitions_per_node
+}

@@ -1,0 +1,341 @@
+//! The operator's commands on nodes, including the one for when a majority is gone for good.
+
+mod capacity;
+mod stopping;
+
+use std::rc::Rc;
+use std::time::Duration;
+
+use futures::{StreamExt, stream};
+use kelpie_epoch::View;
+use kelpie_log::KnownRoster;
+use kelpie_membership::{Awaited, Margin, OrderTicket, Request, RequestError};
+use kelpie_node_api::{ClusterCommand, Error, Refusal};
+use kelpie_peers::{Call, Handling, Kind, WhileAlive, policy};
+use kelpie_types::{LogId, NodeId, Recent};
+use serde::{Deserialize, Serialize};
+
+use crate::Node;
+
+const SALVAGE_PATIENCE: Duration = Duration::from_secs(300);
+const SILENCE: Duration = Duration::from_secs(5);
+const FENCE_PATIENCE: Duration = Duration::from_secs(10);
+const SALVAGE_PAUSE: Duration = Duration::from_millis(2500);
+const SALVAGE_ROUNDS: usize = 4;
+const LOGS_AT_ONCE: usize = 16;
+const KEEPERS_AT_ONCE: usize = 16;
+
+/// Has a node take over the stranded logs that it keeps.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Salvage {
+    /// The epoch in which the loss was accepted.
+    epoch: u64,
+    /// The nodes whose history to go on from, where a log has two.
+    kept: Vec<NodeId>,
+}
+
+/// In rising order, so that the outcome for many logs is the greatest of theirs.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) enum Salvaged {
+    Done,
+    /// Some log has two histories still.
+    Forked,
+    Unfinished,
+}
+
+impl Call for Salvage {
+    const KIND: Kind = Kind::Salvage;
+    /// It may take a log over, and a takeover that is longer than its caller waits must still end.
+    const HANDLING: Handling = Handling::Long;
+    type Reply = Salvaged;
+}
+
+policy!(Salvage => WhileAlive { timeout: SALVAGE_PATIENCE, silence: SILENCE });
+
+pub(crate) fn id_of(view: &View, name: &str) -> Result<NodeId, Refusal> {
+    view.members.iter().find(|member| member.name == name).map(|member| member.id).ok_or(Refusal::NoSuchNode)
+}
+
+/// Leaves out the nodes that `accept-loss` has removed already.
+pub(crate) fn ids_to_give_up(view: &View, names: &[String]) -> Result<Vec<NodeId>, Refusal> {
+    names.iter().filter(|&name| !view.given_up.contains(name)).map(|name| id_of(view, name)).collect()
+}
+
+fn error_of(error: RequestError) -> Error {
+    match error {
+        RequestError::Unavailable => Error::Unavailable,
+        RequestError::Unknown => Error::Unknown,
+        RequestError::Superseded => Refusal::Superseded.into(),
+        RequestError::Refused(why) => Refusal::Unsafe { why }.into(),
+    }
+}
+
+/// For a command that is refused only until every node has been prepared for it.
+fn unready(error: RequestError) -> Error {
+    if let RequestError::Refused(why) = error { Refusal::NotReady { why }.into() } else { error_of(error) }
+}
+
+impl crate::Opening {
+    /// For whoever looks after the node's secrets, which must begin before any peer is let in.
+    pub fn membership(&self) -> kelpie_membership::Membership {
+        self.0.membership.clone()
+    }
+}
+
+impl Node {
+    pub(crate) async fn change_cluster(&self, command: ClusterCommand, epoch: u64) -> Result<(), Error> {
+        use ClusterCommand::{ConfirmHistory, ConfirmVoter, Resume, ResumeWithoutMargin};
+        let is_for_waiting_voters =
+            matches!(command, ConfirmHistory | ConfirmVoter | Resume | ResumeWithoutMargin);
+        let id = Recent::id_of(&command);
+        let outcome = Box::pin(self.carry_out(command, OrderTicket { epoch, command: Some(id) })).await;
+        if matches!(&outcome, Err(Error::Refused(it)) if *it != Refusal::Superseded) && !is_for_waiting_voters
+        {
+            Box::pin(self.record_refusal(id)).await?;
+        }
+        outcome
+    }
+
+    /// Ends the command's earlier attempts, which may arrive once the reason to refuse it has gone. While the voters
+    /// can't agree, the refusal stands unrecorded, since it is what tells the operator how to end that.
+    async fn record_refusal(&self, command: u64) -> Result<(), Error> {
+        match self.membership.request(Request::RecordRefusal { command }).await {
+            Ok(()) | Err(RequestError::Unavailable | RequestError::Refused(_)) => Ok(()),
+            Err(RequestError::Unknown | RequestError::Superseded) => Err(Error::Unknown),
+        }
+    }
+
+    async fn carry_out(&self, command: ClusterCommand, ticket: OrderTicket) -> Result<(), Error> {
+        let view = self.peers.view();
+        let request = match command {
+            ClusterCommand::Drain { node, on } => {
+                let node = id_of(&view, &node)?;
+                if on {
+                    return self.begin_drain(&view, node, ticket).await;
+                }
+                Request::Drain { node, on }
+            }
+            ClusterCommand::Maintenance { node, on } => {
+                let node = id_of(&view, &node)?;
+                if on {
+                    return self.begin_maintenance(&view, node, ticket).await;
+                }
+                Request::Maintenance { node, on }
+            }
+            ClusterCommand::Remove { nodes, yes } => {
+                let nodes = nodes.iter().filter(|&name| !view.given_up.contains(name));
+                let checks = nodes.map(|name| self.removable(&view, name));
+                let nodes = futures::future::try_join_all(checks).await?;
+                if !yes && !self.work_out_stakes(&view, &nodes).await.is_harmless() {
+                    return Err(Refusal::Unconfirmed.into());
+                }
+                Request::Remove { nodes }
+            }
+            ClusterCommand::Resume => return self.membership.resume(Margin::Kept).await.map_err(error_of),
+            ClusterCommand::ResumeWithoutMargin => {
+                return self.membership.resume(Margin::Waived).await.map_err(error_of);
+            }
+            ClusterCommand::Upgrade => match view.format_on_offer() {
+                format if format == view.format => return Ok(()),
+                format => {
+                    return self
+                        .membership
+                        .request_as_of(Request::Upgrade { format }, ticket)
+                        .await
+                        .map_err(unready);
+                }
+            },
+            ClusterCommand::ChangeSecret => {
+                return self.membership.change_secret(ticket).await.map_err(unready);
+            }
+            ClusterCommand::RecoveryRate { rate } => Request::RecoveryRate(rate),
+            ClusterCommand::ScrubRate { rate } => Request::ScrubRate(rate),
+            ClusterCommand::DismissLoss => Request::DismissLosses { serial: view.losses.serial },
+            ClusterCommand::ConfirmVoter => match self.membership.awaited_voters().await {
+                Some(Awaited { unconfirmed: Some(incarnations), .. }) => {
+                    Request::ConfirmVoters { incarnations }
+                }
+                Some(awaited) => return Err(error_of(self.membership.obstacle(&awaited).await)),
+                None => return Ok(()),
+            },
+            ClusterCommand::ConfirmHistory => {
+                self.membership.confirm_history().await.map_err(error_of)?;
+                let unconfirmed = self.membership.awaited_voters().await.and_then(|it| it.unconfirmed);
+                let Some(incarnations) = unconfirmed else { return Ok(()) };
+                // Any other error would say that the history hadn't been confirmed.
+                let confirmed = self.request(Request::ConfirmVoters { incarnations }, ticket).await;
+                return confirmed.map_err(|_| Error::Unknown);
+            }
+            ClusterCommand::AcceptLoss { lost } => {
+                return self.accept_loss(&view, &lost, &[], ticket).await;
+            }
+            ClusterCommand::KeepHistory { nodes } => {
+                let kept: Vec<_> = nodes.iter().map(|name| id_of(&view, name)).collect::<Result<_, _>>()?;
+                self.check_is_side_of_a_fork(&view, &kept).await?;
+                self.check_side_can_be_kept_whole(&view, &kept).await?;
+                return self.accept_loss(&view, &[], &kept, ticket).await;
+            }
+        };
+        self.request(request, ticket).await
+    }
+
+    pub(crate) async fn request(&self, request: Request, ticket: OrderTicket) -> Result<(), Error> {
+        self.membership.request_as_of(request, ticket).await.map_err(error_of)
+    }
+
+    async fn removable(&self, view: &View, name: &str) -> Result<NodeId, Refusal> {
+        let node = id_of(view, name)?;
+        let report = self.ask_for_report(node, Vec::new()).await;
+        if report.as_ref().is_some_and(|report| report.holder.is_loading) {
+            return Err(Refusal::Unsafe {
+                why: format!("{name} is still loading its stores, which may have objects"),
+            });
+        }
+        match report.map(|report| (report.holder.objects, report.keeper.logs)) {
+            None | Some((0, 0)) => Ok(node),
+            Some((objects, logs)) => Err(Refusal::Unsafe {
+                why: format!("{name} still has {objects} objects and {logs} logs; drain it first"),
+            }),
+        }
+    }
+
+    async fn check_is_side_of_a_fork(&self, view: &View, kept: &[NodeId]) -> Result<(), Refusal> {
+        let reports = self.reports(view, |_| true, &[]).await;
+        let mut forks = reports.iter().flatten().map(|report| &report.keeper.forks);
+        if forks.any(|fork| fork.ahead.union(&fork.others).any(|node| kept.contains(node))) {
+            return Ok(());
+        }
+        Err(Refusal::Unsafe { why: "none of those nodes keeps a log that has two histories".into() })
+    }
+
+    /// A branch that has served nothing may have only part of its ancestors' records, so to keep it is to keep theirs.
+    /// A roster names too few of them for that after eight interrupted takeovers in a row.
+    async fn check_side_can_be_kept_whole(&self, view: &View, kept: &[NodeId]) -> Result<(), Refusal> {
+        let ask = async |&node| (view.name_of(node), self.ask_for_holdings(node).await);
+        let mut answers = stream::iter(kept).map(ask).buffered(KEEPERS_AT_ONCE);
+        while let Some((name, holdings)) = answers.next().await {
+            let why = match holdings {
+                None => format!("{name} doesn't answer; bring it back"),
+                Some(it)
+                    if it.logs.iter().flat_map(|it| &it.roster).any(KnownRoster::is_beyond_retraction) =>
+                {
+                    format!(
+                        "a log's recovery on {name} was cut short eight times or more, so its side may lack saved \
+                         writes that it was still copying. Keep the other side, which `kelpie status` names. That gives \
+                         up any writes which only this side has"
+                    )
+                }
+                Some(_) => continue,
+            };
+            return Err(Refusal::Unsafe { why });
+        }
+        Ok(())
+    }
+
+    async fn accept_loss(
+        &self,
+        view: &View,
+        names: &[String],
+        kept: &[NodeId],
+        ticket: OrderTicket,
+    ) -> Result<(), Error> {
+        let lost = ids_to_give_up(view, names)?;
+        let reports = self.reports(view, |_| true, &[]).await;
+        let is_forked = reports.iter().flatten().any(|report| !report.keeper.forks.is_empty());
+        for (member, report) in view.members.iter().zip(reports) {
+            let why = match (lost.contains(&member.id), report) {
+                (true, Some(_)) => format!("{} still answers, so it isn't lost", member.name),
+                (false, None) => {
+                    format!("{} doesn't answer either; bring it back, or name it as lost too", member.name)
+                }
+                (false, Some(_)) | (true, None) => continue,
+            };
+            return Err(Refusal::Unsafe { why }.into());
+        }
+        if is_forked && lost.is_empty() && kept.is_empty() {
+            let why = "some logs have two histories; `kelpie status` names the sides, and `accept-loss --keep` \
+                       chooses one";
+            return Err(Refusal::Unsafe { why: why.into() }.into());
+        }
+        self.request(Request::AcceptLoss { lost }, ticket).await?;
+
+        // One node at a time, or they would fight over the logs that they share.
+        for round in 1..=SALVAGE_ROUNDS {
+            let (view, mut outcome) = (self.view_that_all_holders_have().await?, Salvaged::Done);
+            // One that is down or sick may be the last keeper of some log, so the work isn't done without it.
+            // The sick come last, and so are left only what nobody else could do.
+            let mut members = Vec::from_iter(&view.members);
+            members.sort_by_key(|member| member.sickness.is_some());
+            for member in members {
+                let salvage = Salvage { epoch: view.number, kept: kept.into() };
+                let reply = self.peers.call(member.id, salvage).await;
+                outcome = outcome.max(reply.unwrap_or(Salvaged::Unfinished));
+            }
+            // Keepers speak only for the logs that they have.
+            match (outcome, self.catalog.replace_lost_shards().await) {
+                (Salvaged::Done, true) => return Ok(()),
+                // A side that was chosen may have failed for some passing reason.
+                (Salvaged::Forked, true) if kept.is_empty() || round == SALVAGE_ROUNDS => {
+                    // A refusal would say that nothing has changed.
+                    tracing::warn!(
+                        "the loss is accepted, but the logs that have two histories are left as they are"
+                    );
+                    break;
+                }
+                _ => self.rt().sleep(SALVAGE_PAUSE).await,
+            }
+        }
+        Err(Error::Unknown)
+    }
+
+    /// A holder that has yet to hear of the loss would still take changes from the writers of the logs to be salvaged.
+    async fn view_that_all_holders_have(&self) -> Result<Rc<View>, Error> {
+        let give_up = self.rt().now() + FENCE_PATIENCE;
+        loop {
+            let view = self.peers.view();
+            let reports = self.reports(&view, |_| true, &[]).await;
+            let behind = reports.iter().position(|it| it.as_ref().is_none_or(|it| it.epoch < view.number));
+            let Some(behind) = behind else { return Ok(view) };
+            if self.rt().now() >= give_up {
+                let node = &view.members[behind].name;
+                tracing::warn!(node, "no log is salvaged until this node has heard of the loss");
+                return Err(Error::Unknown);
+            }
+            self.rt().sleep(FENCE_PATIENCE / 100).await;
+        }
+    }
+
+    pub(crate) async fn salvage(self: Rc<Self>, _: NodeId, salvage: Salvage) -> Salvaged {
+        if self.peers.view().number != salvage.epoch {
+            return Salvaged::Unfinished;
+        }
+        self.shards.each(|shard| shard.clear_caches()).await;
+        // Accepting the loss made a new epoch, so what was found hopeless before is looked at again.
+        let still_stranded = self.keeper.ask(async |there| {
+            let look_again = |log| there.keeper.retire_if_left_out(&there.logs, log);
+            stream::iter(there.keeper.stranded())
+                .map(look_again)
+                .buffer_unordered(LOGS_AT_ONCE)
+                .count()
+                .await;
+            there.keeper.stranded()
+        });
+        let stranded = still_stranded.await;
+        let salvage_one = async |log: LogId| {
+            let is_done = match log.disk() {
+                Some(disk) => {
+                    let kept = salvage.kept.clone();
+                    self.shards.on(disk, async move |shard| shard.salvage(disk, &kept).await).await
+                }
+                None => self.catalog.salvage(log, &salvage.kept).await,
+            };
+            match is_done {
+                true => Salvaged::Done,
+                false if self.keeper.read(move |keeper| keeper.is_forked(log)).await => Salvaged::Forked,
+                false => Salvaged::Unfinished,
+            }
+        };
+        let outcomes = stream::iter(stranded).map(salvage_one).buffer_unordered(LOGS_AT_ONCE);
+        outcomes.fold(Salvaged::Done, async |all, one| all.max(one)).await
+    }
+}

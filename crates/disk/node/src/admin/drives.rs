@@ -1,0 +1,71 @@
+//! Operators' questions and commands about drives. Any node takes them, and passes them to the one that has the drive.
+
+use std::rc::Rc;
+use std::time::Duration;
+
+use kelpie_drives::CommandError;
+use kelpie_node_api::{DriveCommand, Error, NodeDrives, Refusal};
+use kelpie_peers::{Call, Handling, Kind, Once, Repeated, policy};
+use kelpie_types::NodeId;
+use serde::{Deserialize, Serialize};
+
+use crate::Node;
+use crate::admin::cluster::id_of;
+
+const LIST_TIMEOUT: Duration = Duration::from_secs(3);
+const CHANGE_TIMEOUT: Duration = Duration::from_secs(20);
+
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) struct ListDrives;
+
+impl Call for ListDrives {
+    const KIND: Kind = Kind::ListDrives;
+    type Reply = NodeDrives;
+}
+
+policy!(ListDrives => Repeated(LIST_TIMEOUT));
+
+#[derive(Serialize, Deserialize)]
+pub(crate) struct ChangeDrive(DriveCommand);
+
+impl Call for ChangeDrive {
+    const KIND: Kind = Kind::ChangeDrive;
+    const HANDLING: Handling = Handling::Long;
+    type Reply = Result<(), Error>;
+}
+
+policy!(ChangeDrive => Once(CHANGE_TIMEOUT));
+
+impl Node {
+    pub(crate) async fn ask_for_drives(&self, node: &str) -> Result<NodeDrives, Error> {
+        let node = id_of(&self.peers.view(), node)?;
+        self.peers.call(node, ListDrives).await.map_err(|_| Error::Unavailable)
+    }
+
+    pub(crate) async fn send_drive_command(&self, node: &str, command: DriveCommand) -> Result<(), Error> {
+        let node = id_of(&self.peers.view(), node)?;
+        self.peers.call(node, ChangeDrive(command)).await.map_err(|_| Error::Unknown)?
+    }
+
+    pub(crate) async fn list_own_drives(self: Rc<Self>, _: NodeId, _: ListDrives) -> NodeDrives {
+        self.holder.read(|there| there.holder.store().describe()).await
+    }
+
+    pub(crate) async fn change_own_drive(
+        self: Rc<Self>,
+        _: NodeId,
+        request: ChangeDrive,
+    ) -> Result<(), Error> {
+        let outcome = self.holder.ask(async move |there| there.holder.store().execute(request.0).await).await;
+        outcome.map_err(|error| match error {
+            CommandError::Superseded => Refusal::Superseded.into(),
+            CommandError::NoSuchDrive => Refusal::NoSuchDrive.into(),
+            // One of the list's two files may have been written.
+            CommandError::NotSaved(error) => {
+                tracing::warn!(%error, "can't save the list of drives");
+                Error::Unknown
+            }
+            error => Refusal::Drive { why: error.to_string() }.into(),
+        })
+    }
+}

@@ -1,0 +1,4 @@
+//! The commands on disks.
+
+pub(crate) mod create;
+pub(crate) mod naming;

@@ -1,0 +1,228 @@
+//! Copies against inodes: finding, and freeing, what no inode names.
+
+use std::rc::Rc;
+use std::time::Duration;
+
+use futures::{StreamExt, stream};
+use kelpie_epoch::{Member, State};
+use kelpie_gateway::Judgement;
+use kelpie_holder::{Garbage, Holder};
+use kelpie_node_api::CheckReport;
+use kelpie_peers::{AnyWay, Call, Handling, Kind, policy};
+use kelpie_types::{NodeId, ObjectId, Position};
+use serde::{Deserialize, Serialize};
+
+use crate::Node;
+use crate::durability::check::{FINDINGS_MAX, note};
+use crate::durability::inventory::OBJECTS_AT_ONCE;
+use crate::wiring::holder_thread::HolderThread;
+
+const COPIES_PER_CALL: usize = 512;
+const NODES_AT_ONCE: usize = 64;
+const PATIENCE: Duration = Duration::from_secs(300);
+const SILENCE: Duration = Duration::from_secs(2);
+
+/// Has a node go through some more of its copies.
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) struct FindLeaks {
+    after: Option<ObjectId>,
+    repair: bool,
+}
+
+impl Call for FindLeaks {
+    const KIND: Kind = Kind::FindLeaks;
+    const HANDLING: Handling = Handling::Cancellable;
+    type Reply = Leaks;
+}
+
+policy!(FindLeaks => AnyWay { timeout: PATIENCE, silence: SILENCE });
+
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Leaks {
+    found: Vec<ObjectId>,
+    /// Where to go on from, unless the node has been through all its copies.
+    next: Option<ObjectId>,
+}
+
+/// The same, with a reply that also says how many of the copies couldn't be judged.
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) struct JudgeCopies(FindLeaks);
+
+impl Call for JudgeCopies {
+    const KIND: Kind = Kind::JudgeCopies;
+    const HANDLING: Handling = Handling::Cancellable;
+    type Reply = (Leaks, u64);
+}
+
+policy!(JudgeCopies => AnyWay { timeout: PATIENCE, silence: SILENCE });
+
+impl Node {
+    pub(crate) async fn audit(&self, objects: Vec<ObjectId>) {
+        self.leaks_among(&objects, true).await;
+    }
+
+    pub(crate) async fn check_all_for_leaks(&self, repair: bool) -> CheckReport {
+        let view = self.peers.view();
+        let up = view.members.iter().filter(|member| member.state == State::Up);
+        let searches = stream::iter(up).map(|member| self.search(member, repair));
+        let mut searches = searches.buffer_unordered(NODES_AT_ONCE);
+        let mut report = CheckReport::default();
+        if repair && self.catalog.mend_links().await.is_err() {
+            note(&mut report, || "the names of renamed disks could not be checked".into());
+        }
+        while let Some(found) = searches.next().await {
+            report.add(found, FINDINGS_MAX);
+        }
+        report
+    }
+
+    async fn search(&self, member: &Member, repair: bool) -> CheckReport {
+        let (mut report, mut after, name) = (CheckReport::default(), None, &member.name);
+        let mut unjudged = 0;
+        loop {
+            let request = FindLeaks { after, repair };
+            let reply = self.peers.call(member.id, JudgeCopies(request)).await;
+            let Ok((Leaks { found, next }, more_unjudged)) = reply else {
+                note(&mut report, || format!("{name} could not be searched for leaks"));
+                return report;
+            };
+            if repair {
+                report.repaired += found.len() as u64;
+            } else {
+                report.leaked += found.len() as u64;
+                for object in found {
+                    note(&mut report, || format!("{name} holds blocks of {object} that nothing names"));
+                }
+            }
+            unjudged = more_unjudged.saturating_add(unjudged);
+            if next.is_none() {
+                if unjudged > 0 {
+                    note(&mut report, || {
+                        format!(
+                            "{unjudged} copies on {name} could not be searched for leaks, since their disks can't be read"
+                        )
+                    });
+                }
+                return report;
+            }
+            after = next;
+        }
+    }
+
+    pub(crate) async fn find_leaks(self: Rc<Self>, from: NodeId, request: FindLeaks) -> Leaks {
+        self.judge_copies(from, JudgeCopies(request)).await.0
+    }
+
+    pub(crate) async fn judge_copies(
+        self: Rc<Self>,
+        _: NodeId,
+        JudgeCopies(request): JudgeCopies,
+    ) -> (Leaks, u64) {
+        let objects =
+            self.holder.read(move |there| there.holder.copies_after(request.after, COPIES_PER_CALL)).await;
+        let (found, unjudged) = self.leaks_among(&objects, request.repair).await;
+        (Leaks { found, next: objects.last().copied() }, unjudged)
+    }
+
+    /// Which of this node's copies, given in id order, hold something that no inode names. With
+    /// `repair`, that is freed. Also says how many couldn't be judged.
+    async fn leaks_among(&self, objects: &[ObjectId], repair: bool) -> (Vec<ObjectId>, u64) {
+        let (mut leaks, mut unjudged) = (Vec::new(), 0);
+        let mut rest = objects;
+        while let Some(objects) = rest.chunk_by(|a, b| a.disk == b.disk).next() {
+            let losses_accepted = self.peers.view().losses_accepted;
+            let judgement = self.gateway.judge(objects[0].disk, objects).await;
+            // A salvage may have given up the checkpoint that it went by.
+            let Some(judgement) = judgement.filter(|_| self.peers.view().losses_accepted == losses_accepted)
+            else {
+                unjudged += objects.len() as u64;
+                rest = &rest[objects.len()..];
+                continue;
+            };
+            if repair {
+                self.dispute_undone_writes(&judgement).await;
+            }
+            rest = &rest[judgement.judged..];
+            if let Some(root) = judgement.deleted_root.filter(|_| repair) {
+                self.note_deleted_snapshot(root);
+            }
+            let objects = objects.to_vec();
+            let find = move |there: Rc<HolderThread>| async move {
+                leaks_in(&there.holder, &objects, judgement, repair).await
+            };
+            leaks.extend(self.holder.ask(find).await);
+        }
+        (leaks, unjudged)
+    }
+
+    /// A drive from after a restored backup may turn up at any time, and no survey follows that. Its copies have writes
+    /// beyond what their ended branch names, and so do the others once they have been filled from them.
+    async fn dispute_undone_writes(&self, judgement: &Judgement) {
+        let of_ended_branches = judgement.garbage.iter().filter_map(|garbage| match garbage {
+            Garbage::Blocks { object, as_of: Position(u64::MAX), pins, .. } if !pins.is_empty() => {
+                Some((*object, pins.clone()))
+            }
+            _ => None,
+        });
+        let mut suspects = Vec::from_iter(of_ended_branches);
+        if suspects.is_empty() {
+            return;
+        }
+        let with_later_writes = self.holder.read(move |there| {
+            suspects.retain(|(object, pins)| {
+                let last =
+                    there.holder.store().info(*object).and_then(|it| it.coverage.spans().last().copied());
+                last.is_some_and(|(_, last)| pins.iter().all(|pin| pin.version < last))
+            });
+            suspects
+        });
+        let dispute = async |(object, pins): (ObjectId, Vec<_>)| {
+            let objects = self.gateway.objects();
+            // A dispute also hands garbage back, which has it audited. For a block that all have lost, that would never end.
+            if objects.is_outrun(object, &pins).await == Some(true)
+                && objects.homes_differ(object, &pins).await
+            {
+                objects.dispute(object).await;
+            }
+        };
+        stream::iter(with_later_writes.await).for_each_concurrent(OBJECTS_AT_ONCE, dispute).await;
+    }
+}
+
+/// Which of one disk's `objects` hold some of this garbage. It runs on the holder's thread.
+async fn leaks_in(
+    holder: &Holder,
+    objects: &[ObjectId],
+    judgement: Judgement,
+    repair: bool,
+) -> Vec<ObjectId> {
+    let (store, mut leaks) = (holder.store(), Vec::new());
+    let mut spared = Vec::new();
+    for write in &judgement.left_behind {
+        if !(repair && holder.pass_on(write).await) {
+            spared.push(write.old.object);
+        }
+    }
+    for garbage in judgement.garbage {
+        match &garbage {
+            Garbage::Blocks { object, .. } if spared.contains(object) => continue,
+            Garbage::Unpromoted { .. } => {}
+            Garbage::Disk(_) => leaks.extend(objects.iter().filter(|&&object| store.info(object).is_some())),
+            Garbage::Blocks { object, after, pins, .. } if pins.is_empty() && *after < object.birth => {
+                leaks.extend(store.info(*object).map(|_| object))
+            }
+            Garbage::Blocks { object, after, as_of, pins } => {
+                match store.unpinned(*object, *after, *as_of, pins).await {
+                    Ok(1..) => leaks.push(*object),
+                    // A damaged block that nothing needs takes no room, but no other copy will replace it.
+                    Ok(0) if store.info(*object).is_some_and(|copy| copy.damaged) => {}
+                    _ => continue,
+                }
+            }
+        }
+        if repair {
+            holder.discard(garbage).await;
+        }
+    }
+    leaks
+}

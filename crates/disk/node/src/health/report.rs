@@ -1,0 +1,236 @@
+//! What one node says of itself, to the others and in its metrics, and asking for that.
+
+use std::rc::Rc;
+use std::time::Duration;
+
+use futures::future::join_all;
+use kelpie_epoch::{Member, State, View};
+use kelpie_holder::{HolderReport, ScrubReport};
+use kelpie_log::KeeperReport;
+use kelpie_node_api::{Advice, DiskLoad, DriveStatus, NodeMetrics, ScrubProgress, Traffic};
+use kelpie_peers::{Call, Kind, Repeated};
+use kelpie_types::{LogId, NodeId};
+use serde::{Deserialize, Serialize};
+
+use crate::Node;
+use crate::wiring::holder_thread::{HolderState, HolderThread};
+
+const PATIENCE: Duration = Duration::from_millis(1500);
+/// What is left of a status's two seconds for asking again which logs the silent nodes have stranded.
+pub(crate) const SECOND_PATIENCE: Duration = Duration::from_millis(400);
+/// How many of the busiest disks are named.
+pub(crate) const BUSIEST: usize = 10;
+/// How many stopped logs are named, by one node and by a status.
+pub(crate) const STOPPED_MAX: usize = 100;
+/// In bytes, 8 PiB. Those of 2,000 nodes can be added up.
+const FIGURE_MAX: u64 = 1 << 53;
+
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Report {
+    /// Nodes to count as down, whatever the epoch says: it may be unable to change.
+    absent: Vec<NodeId>,
+}
+
+impl Call for Report {
+    const KIND: Kind = Kind::Report;
+    type Reply = NodeReport;
+}
+
+#[derive(Default, Serialize, Deserialize)]
+pub(crate) struct NodeReport {
+    /// The epoch whose consequences the rest takes into account.
+    pub epoch: u64,
+    pub holder: HolderReport,
+    pub drives: Vec<DriveStatus>,
+    pub keeper: KeeperReport,
+    pub shards: Vec<LogId>,
+    /// An operator has said that its files were not restored.
+    pub is_attested: bool,
+    /// Nothing shows that they were.
+    pub may_be_attested: bool,
+    /// Some of the logs that it can't replay, and why.
+    pub stopped: Vec<(LogId, String)>,
+    pub problems: Vec<String>,
+    pub warnings: Vec<String>,
+    pub harmed_disks: Vec<String>,
+    pub has_unreported_damage: bool,
+    /// The nodes that it reaches only by way of a third.
+    pub relayed: Vec<NodeId>,
+    /// The nodes whose heartbeats it hears, and the neighbours whose heartbeats it misses.
+    pub heard: Vec<NodeId>,
+    pub suspects: Vec<NodeId>,
+    pub writes_lack_space: bool,
+    /// Where its data is, and how long a small synced write takes there.
+    pub drive: String,
+    pub write_time: Duration,
+    /// How late its event loop has been running for some seconds.
+    pub event_loop_delay: Duration,
+    pub recovery_speed: Option<u64>,
+    pub attached_disks: u64,
+    pub traffic: Traffic,
+    pub busiest: Vec<DiskLoad>,
+}
+
+impl NodeReport {
+    /// Whether the figures that are summed over all nodes, or multiplied, are such as a node could have.
+    fn is_plausible(&self) -> bool {
+        let times = [self.write_time, self.event_loop_delay].map(|time| time.as_secs());
+        let bytes = [self.holder.used_bytes, self.recovery_speed.unwrap_or(0)];
+        times.into_iter().chain(bytes).all(|figure| figure <= FIGURE_MAX)
+    }
+}
+
+pub(crate) fn scrub_progress(report: ScrubReport) -> ScrubProgress {
+    let ScrubReport { percent_done, round_seconds, period_seconds, last_finished, .. } = report;
+    ScrubProgress { percent_done, round_seconds, period_seconds, last_finished }
+}
+
+impl Node {
+    pub(crate) async fn report(self: Rc<Self>, _: NodeId, request: Report) -> NodeReport {
+        let is_drive_stalling = self.is_drive_stalling().await;
+        let holder = self.holder.read(HolderThread::state).await;
+        let (reread_failed, has_rot) = self.keeper.read(|it| (it.reread_failed(), it.has_rot())).await;
+        let mut metrics = NodeMetrics::default();
+        let gateway = self.gateway_state(&mut metrics).await;
+        let keeper = self.keeper_report(request.absent, gateway.lacking_pointers).await;
+        let (view, relayed, mut problems) = (self.peers.view(), gateway.relayed, self.membership.problems());
+        // A neighbour that answers by a relay is alive. Any other may be about to be marked down.
+        for suspect in self.membership.suspects().into_iter().filter(|node| !relayed.contains(node)) {
+            self.peers.miss(suspect);
+            let (me, suspect) = (view.name_of(self.peers.me()), view.name_of(suspect));
+            problems.push(format!("{me} gets no answer from {suspect}"));
+        }
+        if is_drive_stalling {
+            let me = view.name_of(self.peers.me());
+            problems.push(format!("{me} has a write overdue on its drive, and may soon be marked down"));
+        }
+        if reread_failed {
+            problems.push(format!(
+                "{} can't read its logs' files back; {}",
+                view.name_of(self.peers.me()),
+                Advice::ReplaceDataDrive
+            ));
+        } else if has_rot {
+            problems.push(format!(
+                "{} is mending damage in its logs' files; {}",
+                view.name_of(self.peers.me()),
+                Advice::RestartAlone
+            ));
+        }
+        problems.extend(self.survey_problem(&view));
+        NodeReport {
+            epoch: holder.epoch,
+            holder: holder.report,
+            drives: holder.drives,
+            keeper,
+            shards: self.catalog.served(),
+            is_attested: self.membership.is_attested(),
+            may_be_attested: self.membership.may_be_attested(),
+            stopped: gateway.stopped,
+            problems,
+            warnings: self.host_warnings(),
+            relayed,
+            heard: self.membership.heard(),
+            suspects: self.membership.suspects(),
+            harmed_disks: self.harmed_disks.borrow().clone(),
+            // A report that speaks for an earlier epoch mustn't pass with the others' from before they compared.
+            has_unreported_damage: self.is_unreported(holder.ruined_copies)
+                || holder.epoch < self.damage_reported_by.get(),
+            writes_lack_space: gateway.lacks_space,
+            drive: self.folder.location(),
+            write_time: holder.write_time,
+            event_loop_delay: self.lasting_delay.borrow().get(),
+            recovery_speed: self.recovery_speed.borrow().bytes_per_second(),
+            attached_disks: metrics.attached_disks,
+            traffic: metrics.traffic,
+            busiest: gateway.busiest,
+        }
+    }
+
+    /// Only its writer knows when a log's homes lack their pointers.
+    async fn keeper_report(&self, absent: Vec<NodeId>, lacking_pointers: u64) -> KeeperReport {
+        let mut report = self.keeper.read(move |keeper| keeper.report(&absent)).await;
+        report.unsettled += lacking_pointers;
+        report
+    }
+
+    pub(crate) async fn ask_for_report(&self, node: NodeId, absent: Vec<NodeId>) -> Option<NodeReport> {
+        let is_expected = absent.is_empty() && self.peers.view().is_up(node);
+        let patience = if is_expected { PATIENCE } else { SECOND_PATIENCE };
+        self.peers
+            .call(node, Report { absent }.with(Repeated(patience)))
+            .await
+            .ok()
+            .filter(NodeReport::is_plausible)
+    }
+
+    /// For a question that has no need to end within a status's two seconds.
+    pub(crate) async fn await_report(&self, node: NodeId, absent: Vec<NodeId>) -> Option<NodeReport> {
+        self.peers
+            .call(node, Report { absent }.with(Repeated(2 * PATIENCE)))
+            .await
+            .ok()
+            .filter(NodeReport::is_plausible)
+    }
+
+    /// One entry for each member, in order.
+    pub(crate) async fn reports(
+        &self,
+        view: &View,
+        ask: impl Fn(&Member) -> bool,
+        absent: &[NodeId],
+    ) -> Vec<Option<NodeReport>> {
+        let report = async |member: &Member| {
+            if ask(member) { self.ask_for_report(member.id, absent.to_vec()).await } else { None }
+        };
+        join_all(view.members.iter().map(report)).await
+    }
+
+    pub(crate) async fn own_metrics(&self) -> NodeMetrics {
+        let HolderState { report: holder, sent, drives, .. } = self.holder.read(HolderThread::state).await;
+        let mut metrics = NodeMetrics::default();
+        let gateway = self.gateway_state(&mut metrics).await;
+        let sent = sent + self.keeper.ask(async |there| there.peers.sent()).await + gateway.sent;
+        let keeper = self.keeper_report(Vec::new(), gateway.lacking_pointers).await;
+        let view = self.peers.view();
+        // One that hears nobody suspects nobody, since the fault may be its own. It is all that is left of three hosts, too.
+        let (suspects, is_alone) = (self.membership.suspects(), self.membership.heard().is_empty());
+        let is_missed = |id| id != self.peers.me() && (is_alone || suspects.contains(&id));
+        let state_of =
+            |it: &Member| if it.state == State::Up && is_missed(it.id) { State::Down } else { it.state };
+        let count = |state| view.members.iter().filter(|member| state_of(member) == state).count() as u64;
+        NodeMetrics {
+            epoch: view.number,
+            nodes_up: count(State::Up),
+            nodes_down: count(State::Down),
+            is_degraded: count(State::Down) + holder.objects_left + holder.damaged > 0
+                || holder.is_loading
+                || !view.losses.is_empty(),
+            critical_racks: view.critical_racks().len() as u64,
+            logs: keeper.logs,
+            logs_unsettled: keeper.unsettled,
+            log_bytes: keeper.bytes,
+            objects: holder.objects,
+            used_bytes: holder.used_bytes,
+            free_bytes: holder.free_bytes,
+            damaged_objects: holder.damaged + holder.seen_damaged + holder.beyond_repair,
+            drives,
+            recovery_objects_left: holder.objects_left,
+            recovery_bytes_copied: holder.bytes_copied,
+            scrubbed_bytes: holder.scrub.bytes_read,
+            scrub: scrub_progress(holder.scrub),
+            checked_bytes: holder.checked_bytes,
+            peer_bytes_sent: sent.bytes,
+            relayed_calls: sent.relayed_calls,
+            peer_calls: sent.calls_by_name(),
+            bounds_reached: self
+                .rt()
+                .bounds_reached()
+                .iter()
+                .map(|(bound, &count)| (bound.to_string(), count))
+                .collect(),
+            event_loop_delays: self.event_loop_delays.borrow().clone(),
+            ..metrics
+        }
+    }
+}
