@@ -53,6 +53,7 @@ fn main() -> ExitCode {
         run(&STAGING, &arguments),
         run(&EPOCHS, &arguments),
         run(&ERAS, &arguments),
+        run(&kelpie_model::anchors::SUITE, &arguments),
     ]
     .concat();
     if held.is_empty() {

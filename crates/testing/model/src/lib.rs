@@ -4,6 +4,7 @@
 //! code. Every rule has a switch, so that tests can show the checker to find the harm in leaving it out.
 //! `journal/models.md` has the bounds, the results and what is left unchecked.
 
+pub mod anchors;
 pub mod branches;
 mod check;
 pub mod epochs;

@@ -188,3 +188,13 @@ fn ghosts_yield_and_the_real_cluster_does_not() {
 fn rivals_need_their_rules() {
     needs_its_rules(RIVALS);
 }
+
+#[test]
+fn an_anchor_accuses_old_folders_and_no_others() {
+    holds(kelpie_model::anchors::SUITE);
+}
+
+#[test]
+fn an_anchor_needs_its_rules() {
+    needs_its_rules(kelpie_model::anchors::SUITE);
+}
