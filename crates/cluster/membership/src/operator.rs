@@ -182,7 +182,7 @@ impl Node {
                 self.check_removal(&request).await?
             }
             // Asked before an order is sent, since afterwards nobody could say that it had no effect.
-            _ => match self.awaited_voters(Some(&request)).await {
+            _ => match self.awaited_voters_once_caught_up(&request).await {
                 Some(Awaited { unconfirmed: Some(_), .. }) => return Err(unconfirmed()),
                 Some(it) if !it.behind.is_empty() => return Err(disputed(&self.ledger(), &it.behind)),
                 Some(_) => return Err(RequestError::Unavailable),
@@ -206,6 +206,16 @@ impl Node {
             }
             _ => None,
         }
+    }
+
+    /// Voters that have just begun an era count as silent, until this node has fetched it from them.
+    async fn awaited_voters_once_caught_up(self: &Rc<Self>, order: &Request) -> Option<Awaited> {
+        let number = self.ledger().number;
+        let awaited = self.awaited_voters(Some(order)).await?;
+        if self.fetches.get() > 0 {
+            self.await_epoch_after(number, crate::node::CALL_LIMIT).await;
+        }
+        if self.ledger().number == number { Some(awaited) } else { self.awaited_voters(Some(order)).await }
     }
 
     async fn check_removal(self: &Rc<Self>, removal: &Request) -> Result<(), RequestError> {
