@@ -58,6 +58,7 @@ Each has the problem, the options and their figures, what was chosen, and what w
 | [branches](branches.md) | ids that carry their history; freeing across branches; merging layers |
 | [undone-keepers](undone-keepers.md) | branches in the log, against a registry |
 | [eras](eras.md) | telling a cluster's files from those of a history that it undid |
+| [anchor](anchor.md) | a host remembers outside its folder, and so notices an old one |
 | [forks](forks.md) | a salvage never chooses between two histories |
 | [merging-beside-writes](merging-beside-writes.md) | why an idle disk's layers are left alone |
 | [finding-clones](finding-clones.md) | the search that follows each branch, with a shard away |

@@ -1,14 +1,10 @@
 # Bug 2: A removed voter's old folder and two lost nodes fork the cluster
 
-Status: partly fixed.
+Status: fixed.
 
-Harm: data.
+[The anchor](../anchor.md) ended the last case, which was bug 136's. `a_removed_voter_makes_no_epoch_with_two_others_whose_volumes_alone_went_back` and `one_anchor_among_the_three_is_enough` are the tests. With whole hosts it is [bug 3000](3000-hosts-that-go-back-whole.md).
 
-Known issue: Removed hosts that are started again can bring an old cluster back, in the way of bug 136.
-
-In full: removed hosts that are started again can still bring an old cluster back in one rare case, which is bug 136: three folders are lost, and one of them goes back to a snapshot of its volume.
-
-What is left is the limit that [the fault model](../../docs/fault-model.md#ghosts) calls ghosts.
+The rest of this page is from before the anchor. Where it says a snapshot of a volume, that now takes the whole host.
 
 ## How it showed
 

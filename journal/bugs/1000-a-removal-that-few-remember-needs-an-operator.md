@@ -4,7 +4,7 @@ Status: open.
 
 Harm: stop.
 
-Known issue: If rollbacks leave fewer than three hosts that know of a node's removal, and the rest were rebooted, agreement and the disks of those hosts wait for `kelpie cluster confirm-history`, even with five voters. `status` says so, and nothing is lost.
+Known issue: If rollbacks of whole hosts, with their anchors, leave fewer than three hosts that know of a node's removal, and the rest were rebooted, agreement and the disks of those hosts wait for `kelpie cluster confirm-history`, even with five voters. `status` says so, and nothing is lost.
 
 ## How it showed
 
@@ -19,5 +19,7 @@ The host that remembers has the same records as a later folder that turns up aft
 Nothing else was built. The removal could be taken on whenever the removed node is silent, but after a second power cut that node may only be late.
 
 ## Tests
+
+With [anchors](../anchor.md) that stay, the rolled-back voters remember: `a_removal_needs_no_operator_after_two_of_its_three_voters_volumes_go_back`.
 
 `a_removal_that_one_voter_remembers_needs_no_operator` is expected to fail. `a_removal_that_one_voter_remembers_is_taken_on_only_at_an_operators_word` takes the way out.

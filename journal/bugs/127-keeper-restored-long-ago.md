@@ -1,14 +1,10 @@
 # Bug 127: a keeper that was restored long ago, and left switched off, helps two rollbacks bring an old log back
 
-Status: partly fixed.
+Status: fixed.
 
-Harm: data.
+[The anchor](../anchor.md) gives each restored host its epoch again, and has its keeper count as lost. `keepers_that_were_once_the_voters_do_not_serve_it_from_old_volumes` is the test. With whole hosts it is [bug 3000](3000-hosts-that-go-back-whole.md).
 
-Known issue: If a host is restored and left off, and later starts with two more restored hosts and two that have been off since, while no other answers, a disk can be served as of the backups. That takes a cluster that then had under ten hosts, and a snapshot of a volume or a file system without birth times. Start a restored host at once, or empty it.
-
-In full: if a host is restored from a backup and left switched off, and later starts together with two more restored hosts and two that have been off since those backups, while no other host answers, a disk that those five once kept can be served as of the backups, if three of the five were voters then, and one of the three backups is a snapshot of the volume or the file system has no birth times. Restore by copying files, and start a restored host at once, or empty it.
-
-What is left is the limit that [the fault model](../../docs/fault-model.md#ghosts) calls ghosts.
+The rest of this page is from before the anchor. Where it says a snapshot of a volume, that now takes the whole host.
 
 ## How it showed
 

@@ -1,14 +1,10 @@
 # Bug 130: after two rollbacks, removing a long-gone node a second time brings the old cluster back
 
-Status: partly fixed.
+Status: fixed.
 
-Harm: data.
+[The anchor](../anchor.md) has the restored voters remember the removal, and the hosts that joined. Where it is no evidence, the removal takes `--yes`. `two_old_volumes_remember_that_a_node_was_removed_long_ago` and `beside_two_such_voters_a_removal_after_a_power_cut_is_not_harmless` are the tests. With whole hosts it is [bug 3000](3000-hosts-that-go-back-whole.md).
 
-Known issue: If a voter is restored from a snapshot of its volume, or on a file system without birth times, and no newer host answers, `status` can advise removing nodes that were removed or lost long ago. Disks then read as of the backups. Before any removal, check that `status` lists every host that has joined.
-
-In full: if two of five voters are restored from old backups, of which one is a snapshot of the volume or is on a file system with no birth times, and two others have been off since then, and no newer host answers, `status` can advise removing a node that was removed long ago. Doing so needs no `--yes`, and disks then read as of the backups. With three or four voters, two such snapshots are enough. Check first that `status` lists every host that has joined.
-
-What is left is the limit that [the fault model](../../docs/fault-model.md#ghosts) calls ghosts.
+The rest of this page is from before the anchor. Where it says a snapshot of a volume, that now takes the whole host.
 
 ## How it showed
 

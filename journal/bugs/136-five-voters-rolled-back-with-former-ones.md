@@ -1,14 +1,10 @@
 # Bug 136: Five voters fork if two are rolled back and three that had left come back without their memory of it
 
-Status: partly fixed.
+Status: fixed.
 
-Harm: data.
+[The anchor](../anchor.md) gives a voter whose volume has gone back its epoch and votes again, so it is a real member that has answered. `a_removed_voter_makes_no_epoch_with_two_others_whose_volumes_alone_went_back` and `one_anchor_among_the_three_is_enough` are the tests. With whole hosts it is [bug 3000](3000-hosts-that-go-back-whole.md).
 
-Known issue: If two hosts go back to old backups, and reach only the other three voters of that time, they can bring the old cluster back if it had under ten hosts. One of those three must have been removed since, and start on a backup or an empty folder, and one backup must be a snapshot of a volume. Restore by copying files, on a file system with birth times, wipe removed hosts, and give new ones new names.
-
-In full: if two hosts go back to an old backup and reach only the other three voters of that time, of which one was removed later and starts on a backup too or on an empty folder, they bring the old cluster back, if one of those backups is a snapshot of the volume or the file system has no birth times. Restore by copying files, wipe removed hosts, and give new ones new names.
-
-What is left is the limit that [the fault model](../../docs/fault-model.md#ghosts) calls ghosts.
+The rest of this page is from before the anchor. Where it says a snapshot of a volume, that now takes the whole host.
 
 ## How it showed
 

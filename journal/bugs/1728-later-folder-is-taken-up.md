@@ -2,9 +2,15 @@
 
 Status: partly fixed.
 
-Harm: data.
+Harm: stop.
 
-Known issue: If a cluster is restored from snapshots of volumes, or from backups made host by host, a host that is left on its later folder can bring back undone changes that were still in a log. One whose node was never stopped can also cost restored blocks. Stop every node, and restore or empty every host before any starts.
+Known issue: If a node keeps running while the other hosts are restored, it writes later data over some restored blocks, which then give errors once `accept-loss --keep` has chosen the backup. `check` names them. Stop every node, and restore again.
+
+Hosts that are restored without [their anchors](../anchor.md) have lost their logs, so no disk goes on unasked, and a later folder is one side of a fork. That holds beside a keeper that never stopped too: once three seats are lost on copies, the log needs a salvage anyway, and the exception for such a keeper no longer applies (`log/src/forks.rs`). With whole hosts, the undone writes still come back, which is [bug 3000](3000-hosts-that-go-back-whole.md).
+
+What is left here is that node's gateway. It is still the disk's writer, and the holders take its write-back of writes that were committed, which replaces blocks in place. Stopping that would take holders that fence a writer, which wasn't tried. No read is wrong, and the backups themselves are unharmed.
+
+`a_later_folder_brings_nothing_back_beside_hosts_whose_anchors_stayed` and `a_node_that_never_stopped_brings_nothing_back_and_a_second_restore_is_whole` are the tests, and `a_node_that_never_stopped_overwrites_no_restored_block` is expected to fail. The rest of this page is from before the anchor.
 
 ## How it showed
 

@@ -1,10 +1,10 @@
 # Bug 2490: a resume undoes saved writes if two running hosts were rolled back unseen
 
-Status: open.
+Status: fixed.
 
-Harm: data.
+A host that [its anchor](../anchor.md) accuses takes no operator's word. `a_resume_counts_on_no_volume_that_has_gone_back` is the test. With whole hosts, or snapshots from the last second, the word is false and nothing shows that, which is [bug 3001](3001-an-operators-word-is-false.md).
 
-Known issue: `cluster resume` and `--trust-drives` can undo saved writes if two running hosts are on older snapshots of their volumes, or one with `resume --yes`. Stop any restored host first, or wait for the missing ones.
+The rest of this page is from before the anchor. Where it says a snapshot of a volume, that now takes the whole host.
 
 ## How it showed
 

@@ -1,10 +1,10 @@
 # Bug 2801: three later folders bring an undone write back to a disk that a restore left stranded
 
-Status: open.
+Status: fixed.
 
-Harm: data.
+A later folder has another start's stamp than [its anchor](../anchor.md), so its keeper counts as lost, and three make no quorum. `three_later_volumes_bring_no_undone_write_back` is the test. With later images of whole hosts, the same script brings the write back, which is [bug 3000](3000-hosts-that-go-back-whole.md).
 
-Known issue: If three hosts come to be on folders from after a restored backup, which is one more than is borne, a disk that the restore left stranded can open with undone writes. Wipe each such host, even if the cluster lets it in. No test repeats it.
+The rest of this page is from before the anchor. Where it says a snapshot of a volume, that now takes the whole host.
 
 ## How it showed
 

@@ -4,7 +4,7 @@ Status: partly fixed.
 
 Harm: stop.
 
-Known issue: If a cluster is restored from backups that were made host by host, and goes on before every host has started, hosts with later backups refuse to start, and disks may not open. Name them in `kelpie cluster accept-loss`, and start them with `--rejoin`.
+Known issue: If a cluster is restored with its anchors from backups that were made host by host, and goes on before every host has started, hosts with later backups refuse to start, and disks may not open. Name them in `kelpie cluster accept-loss`, and start them with `--rejoin`.
 
 ## How it showed
 
@@ -28,6 +28,8 @@ The refusal can't go: a host that was left out of the restore has the same bits,
 Snapshots of volumes start an era too, and need no `confirm-voter`, so the refusal now also meets their late hosts. Before, those were taken in, and could overwrite saved writes.
 
 ## Tests
+
+With [anchors](../anchor.md) that stay, every host has the newest epoch: `hosts_whose_anchors_stayed_may_start_after_the_confirmation`.
 
 `hosts_that_an_early_confirmation_has_locked_out_are_not_told_to_undo_writes_and_can_be_restored_again` takes the runbook's second restore, and reads every slot.
 `hosts_that_an_early_confirmation_has_locked_out_rejoin_with_their_copies_once_they_are_given_up` follows the advice, and reads every slot and a disk that was written meanwhile.

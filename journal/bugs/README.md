@@ -10,7 +10,7 @@ Each bug that isn't fixed is among the [known issues](../../README.md#known-issu
 | Bug | What a user sees | |
 |--:|---|---|
 | [1](01-old-roster.md) | after a rollback, a takeover revives a log's former keepers, and saved writes read as zeros | fixed |
-| [2](02-removed-voter-forks.md) | A removed voter's old folder and two lost nodes fork the cluster | **partly fixed** |
+| [2](02-removed-voter-forks.md) | A removed voter's old folder and two lost nodes fork the cluster | fixed |
 | [3](03-replaced-node-wakes.md) | A replaced node wakes, takes its name back, and lets the old VM overwrite the new one's data | fixed |
 | [4](04-deleted-disk-returns.md) | a deleted disk's ended export is served again, with stale data | fixed |
 | [5](05-hung-drive-drops-last-copies.md) | a drive hangs for 10 s, and its node drops last copies that nobody has fetched | fixed |
@@ -111,14 +111,14 @@ Each bug that isn't fixed is among the [known issues](../../README.md#known-issu
 | [123](123-ok-while-paying-for-a-fetch.md) | under a low limit on recovery, health is `ok` with one copy | fixed |
 | [124](124-seen-damage-forgotten.md) | health returns to `ok` with a copy that a check has found rotten | fixed |
 | [125](125-ok-just-after-a-report.md) | health is `ok` for a moment with two copies, just after a lost drive is reported | fixed |
-| [127](127-keeper-restored-long-ago.md) | a keeper that was restored long ago, and left switched off, helps two rollbacks bring an old log back | **partly fixed** |
+| [127](127-keeper-restored-long-ago.md) | a keeper that was restored long ago, and left switched off, helps two rollbacks bring an old log back | fixed |
 | [128](128-old-roster-after-removal.md) | removing the nodes that a disk waits for has it served as of a backup, with no salvage | fixed |
 | [129](129-deleted-disk-at-stake.md) | `member remove` says that a deleted disk would lose saved writes | fixed |
-| [130](130-removed-a-second-time.md) | after two rollbacks, removing a long-gone node a second time brings the old cluster back | **partly fixed** |
+| [130](130-removed-a-second-time.md) | after two rollbacks, removing a long-gone node a second time brings the old cluster back | fixed |
 | [131](131-bare-accept-loss-takes-a-restarting-node.md) | `accept-loss --yes` without names gives up a node that fell silent after the preview | fixed |
 | [132](132-rejoin-misses-a-copy-that-is-out.md) | hosts that rejoin destroy surviving blocks whose only copy is on a node that is out | fixed |
 | [135](135-power-cut-needs-an-operator.md) | With three or four voters, a power cut needs an operator, and with three so does any reboot | **open** |
-| [136](136-five-voters-rolled-back-with-former-ones.md) | Five voters fork if two are rolled back and three that had left come back without their memory of it | **partly fixed** |
+| [136](136-five-voters-rolled-back-with-former-ones.md) | Five voters fork if two are rolled back and three that had left come back without their memory of it | fixed |
 | [137](137-removed-node-takes-namesakes-disk.md) | A removed node wakes, and its old VM writes to the disk of a new node with its name | fixed |
 | [138](138-out-early.md) | A node is put out before `--repair-after` has passed | fixed |
 | [139](139-drain-without-pauses.md) | a guest waits over a second while a drive is drained onto a slow one | fixed |
@@ -656,7 +656,7 @@ Each bug that isn't fixed is among the [known issues](../../README.md#known-issu
 | [2487](2487-cut-off-node-takes-a-revoked-token.md) | a node that is cut off goes on taking a revoked token | **open** |
 | [2488](2488-socket-paths-are-not-confined.md) | a token's prefix doesn't confine the paths of its sockets | fixed |
 | [2489](2489-one-url-takes-every-connection.md) | whoever had one URL could take all of a node's connections for URLs | fixed |
-| [2490](2490-resume-after-two-rollbacks.md) | a resume undoes saved writes if two running hosts were rolled back unseen | **open** |
+| [2490](2490-resume-after-two-rollbacks.md) | a resume undoes saved writes if two running hosts were rolled back unseen | fixed |
 | [2491](2491-health-is-ok-over-unread-rot.md) | health is `ok` over rot that nothing has read | **open** |
 | [2492](2492-dropped-requests-are-charged.md) | a limited disk waits for requests that were dropped | fixed |
 | [2493](2493-hung-spools-take-every-thread.md) | spools on a hung drive can take all of an event loop's blocking threads | fixed |
@@ -707,7 +707,7 @@ Each bug that isn't fixed is among the [known issues](../../README.md#known-issu
 | [2680](2680-s3-error-hides-its-cause.md) | an S3 server that can't be reached is reported without the cause | fixed |
 | [2700](2700-spool-threads-outgrow-memory.md) | spooled queues take a node with many cores past its bound on memory | fixed |
 | [2800](2800-health-misses-a-clone-of-a-harmed-snapshot.md) | health is `ok` with a clone's block lost, once its harmed parent is deleted | fixed |
-| [2801](2801-three-later-folders-complete-a-stranded-log.md) | three later folders bring an undone write back to a disk that a restore left stranded | **open** |
+| [2801](2801-three-later-folders-complete-a-stranded-log.md) | three later folders bring an undone write back to a disk that a restore left stranded | fixed |
 | [2820](2820-three-empty-folders-after-a-change-of-hosts.md) | after a node joins another's host, three empty folders are all admitted | fixed |
 | [2821](2821-locate-guesses-over-an-unreadable-page.md) | `disk locate` names the wrong holders if a page of a clone's inode can't be read | fixed |
 | [2840](2840-copied-id-passes-for-another-run.md) | a run's id that was copied with its XML lets an earlier run's save through | fixed |
@@ -727,6 +727,9 @@ Each bug that isn't fixed is among the [known issues](../../README.md#known-issu
 | [2874](2874-a-last-holder-is-marked-down-for-two-links.md) | a last holder with two broken links is marked down, and isn't read from | **open** |
 | [2880](2880-mirror-over-a-lost-map.md) | `mirror` reports a copy that can't be read, after the second site lost a page of its map | fixed |
 | [2881](2881-restore-ends-tokens.md) | a restore to before a change of the secret ends every older token | **open** |
+| [3000](3000-hosts-that-go-back-whole.md) | hosts that go back whole, with their anchors, can bring old data back | **open** |
+| [3001](3001-an-operators-word-is-false.md) | an operator's false word can lose data | **open** |
+| [3002](3002-command-just-after-a-new-era.md) | a command that comes just after a new era is refused as unavailable | fixed |
 | [3040](3040-suspended-pc-is-not-recognised.md) | a suspended PC that its relay didn't recognise was restored over newer data | fixed |
 | [3041](3041-private-dimm-by-descriptor.md) | a QEMU that was handed its socket had writes from private memory saved as other bytes | fixed |
 | [3042](3042-private-first-numa-node.md) | a relay in a container trusted a first NUMA node that wasn't shared | fixed |

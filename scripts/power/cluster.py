@@ -37,6 +37,8 @@ class Node:
         address = lambda port: f"127.0.0.1:{port}"
         command = [self.cluster.kelpie, "node", "--name", self.name, "--host", self.name, "--cache-size", "4M"]
         command += ["--data", self.data, "--run-dir", self.run_dir, "--secret-file", self.cluster.secret]
+        # On the data's drive, so that its power is cut too.
+        command += ["--anchor", self.data.with_name("anchor")] * self.cluster.has_anchors
         command += ["--listen", address(self.port), "--api", address(self.port + 1), "--nbd", address(self.port + 2)]
         command += ["--join", ",".join(address(node.port) for node in self.cluster.nodes)]
         command += ["--bootstrap"] * self.is_founder + [word for folder in self.store_folders for word in ("--drive", folder)]
@@ -55,6 +57,7 @@ class Cluster:
         self.environment = dict(os.environ, KELPIE_IO_ENGINE=engine, KELPIE_STORE_MEMORY="64K", KELPIE_POLLING="off", NO_COLOR="1")
         self.secret.touch(mode=0o600)
         self.secret.write_bytes(subprocess.run([self.kelpie, "secret"], capture_output=True, check=True).stdout)
+        self.has_anchors = b"--anchor" in subprocess.check_output([self.kelpie, "node", "--help"])
         make_drive = lambda path: kind(stack, options.powerfs, path)
         self.nodes = [Node(self, number, make_drive, stores) for number in range(hosts)]
         stack.callback(self.power_off, self.nodes)
@@ -107,6 +110,8 @@ class Cluster:
 
     def check_running(self):
         for node in self.nodes:
+            if "older than its anchor" in node.log():
+                raise Broken(f"{node.name} took a power cut for a rollback")
             if node.process.poll() is not None:
                 raise Broken(f"{node.name} exited by itself: {node.log()[-1000:]}")
 

@@ -59,6 +59,7 @@ class Fleet:
         self.processes: dict[int, subprocess.Popen[bytes]] = {}
         self.secret.touch(0o600)
         self.secret.write_bytes(subprocess.check_output([kelpie, "secret"]))
+        self.has_anchors = b"--anchor" in subprocess.check_output([kelpie, "node", "--help"])
 
     async def found(self, nodes: int) -> None:
         # With spares: on starved cores, mounting one takes seconds, and hosts would join more slowly than they should.
@@ -93,6 +94,7 @@ class Fleet:
             "nbd": f"127.0.0.1:{nbd_port(node)}",
             "join": ",".join(f"127.0.0.1:{peer_port(founder)}" for founder in range(3)),
         }
+        options |= {"anchor": self.folder} if self.has_anchors else {}
         # With `nice`, so that the guests keep time.
         command = ["taskset", "-c", self.cores, "nice", "-n5", self.kelpie, "node"]
         command += [f"--{key}={value}" for key, value in options.items()]

@@ -84,6 +84,15 @@ pub trait Folder {
     }
 }
 
+/// Where a host remembers how far its data folder has got.
+#[derive(Clone)]
+pub struct AnchorPlace {
+    /// For one data folder's path alone. It may hang without holding up that folder.
+    pub folder: Rc<dyn Folder>,
+    /// No snapshot has both folders, as far as the host can tell or an operator has said.
+    pub is_separate: bool,
+}
+
 /// The folders on a machine's other drives, by absolute path. Neither call holds up the thread, even on a hung drive.
 pub trait Mounts {
     /// Where the file system that has this path is mounted. The path need not exist.

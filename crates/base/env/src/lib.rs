@@ -23,7 +23,7 @@ mod waits;
 use std::rc::Rc;
 
 pub use bounds::{Bound, BoundCounts, Bounds, MESSAGE_OVERHEAD, REQUEST_OVERHEAD};
-pub use files::{ALIGNMENT, File, FileError, Folder, Mounts};
+pub use files::{ALIGNMENT, AnchorPlace, File, FileError, Folder, Mounts};
 pub use network::{
     Address, Class, Datagrams, FULL_PACKET, Lane, MESSAGE_SIZE_MAX, Message, NetError, Network, Service,
 };
@@ -47,6 +47,8 @@ pub struct Env {
     pub rt: Rt,
     pub network: Rc<dyn Network>,
     pub folder: Rc<dyn Folder>,
+    /// Unset if the host has nowhere to keep one.
+    pub anchor: Option<AnchorPlace>,
     pub run_dir: Rc<dyn RunDir>,
     pub threads: Rc<dyn Threads>,
 }

@@ -96,6 +96,8 @@ pub enum Advice<'a> {
         shared: &'a str,
         own: &'a str,
     },
+    SetAnchor,
+    MendAnchor,
     InstallRelease,
     CheckCpu,
     CheckLinks,
@@ -234,6 +236,10 @@ impl fmt::Display for Advice<'_> {
             Self::ChooseHost { node, shared, own } => &format!(
                 "Start {node} with --host {shared} if they share a machine, and with --host {own} if not"
             ),
+            Self::SetAnchor => {
+                "To end that, set `anchor` on each to a folder that is never restored together with its data, and restart it"
+            }
+            Self::MendAnchor => "Make room on that drive, or restart the node with another `anchor`",
             Self::InstallRelease => {
                 "Install there the release that `kelpie member list` shows for the others"
             }

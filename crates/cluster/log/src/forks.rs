@@ -9,7 +9,7 @@ use kelpie_types::{COPIES, NodeId, Position};
 use serde::{Deserialize, Serialize};
 
 use crate::ancestry::{BranchId, Stranding};
-use crate::answers::Answers;
+use crate::answers::{Answers, Trust};
 use crate::messages::Standing;
 use crate::record::Generation;
 
@@ -64,9 +64,18 @@ impl Answers {
         self.by_node.iter().filter(|(_, it)| self.is_survivor(it)).map(|(&node, it)| (node, it))
     }
 
+    /// Whether so many seats are lost on copies of their folders, as after a restore that their anchors stayed out of,
+    /// that the log needs a salvage anyway. A keeper that never stopped may then have been left out of that restore.
+    fn is_lost_to_a_restore(&self) -> bool {
+        let is_restored = |seat| self.standing_of(seat).is_some_and(|it| it.started_on_copy);
+        let is_lost = |seat| self.trust(seat) == Trust::Lost && is_restored(seat);
+        self.roster.as_ref().is_some_and(|roster| !roster.survives(is_lost))
+    }
+
     /// Nothing fences a stranded log's writer, so its records may go on arriving after the note was made.
     fn stranded_at(&self, branch: BranchId) -> Option<LogEnd> {
         let proven = self.by_node.values().filter(|it| it.is_on(branch) && it.is_unstopped());
+        let proven = proven.filter(|_| !self.is_lost_to_a_restore());
         Stranding::end_of(branch, self.by_node.values().filter_map(|standing| standing.stranding))
             .map(|noted| proven.map(|it| it.end).fold(noted, Ord::max))
             .or_else(|| self.restored_to(branch))
@@ -77,7 +86,12 @@ impl Answers {
         let counts = |it: &&Standing| it.is_on(branch) && it.branch().salvages == branch.salvages;
         // Copies of hosts that the log had left say nothing against three keepers that are none.
         let originals = || self.survivors().filter(|(_, it)| it.is_on(branch) && !it.started_on_copy).count();
-        Stranding::end_of_copies(self.by_node.values().filter(counts).filter_map(|it| it.stranding))
+        let noted = self
+            .by_node
+            .values()
+            .filter(counts)
+            .filter(|it| !(it.is_unstopped() && self.is_lost_to_a_restore()));
+        Stranding::end_of_copies(noted.filter_map(|it| it.stranding))
             .filter(|_| originals() < COPIES || self.may_all_have_forgotten_a_move(|it| it.started_on_copy))
     }
 

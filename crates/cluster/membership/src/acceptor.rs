@@ -81,10 +81,10 @@ impl Node {
             self.agenda_grew.notify();
         }
         // Even a probe waits, so that a voter with a stuck drive is silent from the start of a round.
-        self.saver.settled().await;
+        self.until_remembered().await;
         Answer::Vote {
             incarnation: self.saver.incarnation(),
-            is_on_copy: self.is_on_copy() || self.awaits_majority(),
+            is_on_copy: self.is_on_copy() || self.awaits_majority() || self.lacks_evidence(),
             is_attested: self.is_attested(),
             promised: state.promised,
             accepted: state.accepted.filter(|_| matches!(step, Step::Prepare(_))),

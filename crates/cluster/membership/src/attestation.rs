@@ -53,9 +53,13 @@ impl Attestation {
         let note = Cell::new(marker.load().and_then(|bytes| codec::decode(&bytes).ok()));
         let attestation = Self { marker, note, waivers: RefCell::default() };
         if is_evidently_restored {
-            attestation.store(Note::Refuted { voter });
+            attestation.refute(voter);
         }
         attestation
+    }
+
+    pub fn refute(&self, voter: Incarnation) {
+        self.store(Note::Refuted { voter });
     }
 
     fn store(&self, note: Note) {

@@ -61,7 +61,7 @@ impl Node {
             }
             is_new_epoch
                 | update(&mut bulletin.is_contested, self.is_contested())
-                | update(&mut bulletin.holds_up_takeovers, self.holds_up_takeovers())
+                | update(&mut bulletin.holds_up_takeovers, self.withholds_takeovers())
                 | update(&mut bulletin.waivers, self.attestation.waivers.borrow().clone())
                 | update(&mut bulletin.is_attested, self.is_attested())
                 | update(&mut bulletin.moved, self.moved.borrow().clone())

@@ -110,7 +110,7 @@ impl Node {
     /// Answers once no power cut can make it forget.
     pub async fn witness(&self, era: EraId) -> Answer {
         self.note_invitation(era);
-        self.saver.settled().await;
+        self.until_remembered().await;
         Answer::Noted
     }
 

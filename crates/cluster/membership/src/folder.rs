@@ -5,7 +5,7 @@
 //!
 //! The format is the epoch's, and stands for everything in the folder. So a release that lacks it touches nothing.
 
-use std::cell::Cell;
+use std::cell::{Cell, RefCell};
 use std::rc::Rc;
 use std::time::Duration;
 
@@ -60,9 +60,9 @@ impl Record {
 }
 
 #[derive(Serialize, Deserialize)]
-struct Stored {
-    serial: u64,
-    record: Record,
+pub struct Stored {
+    pub serial: u64,
+    pub record: Record,
 }
 
 impl Stored {
@@ -76,7 +76,7 @@ impl Stored {
     }
 }
 
-fn frame(format: u32, payload: &[u8]) -> Bytes {
+pub fn frame(format: u32, payload: &[u8]) -> Bytes {
     let length = u32::try_from(payload.len()).expect("an epoch is far smaller than 4 GiB");
     let checked = [&format.to_le_bytes(), &length.to_le_bytes(), payload].concat();
     let mut bytes = [MAGIC.as_slice(), &crc32c(&checked).to_le_bytes(), &checked].concat();
@@ -85,7 +85,7 @@ fn frame(format: u32, payload: &[u8]) -> Bytes {
 }
 
 /// The format version and the payload, if the file is intact.
-fn unframe(bytes: &[u8]) -> Option<(u32, &[u8])> {
+pub fn unframe(bytes: &[u8]) -> Option<(u32, &[u8])> {
     let word = |at: usize| Some(u32::from_le_bytes(*bytes.get(at..)?.first_chunk()?));
     let end = HEADER + word(LENGTH_AT)? as usize;
     let intact = bytes.starts_with(MAGIC) && crc32c(bytes.get(FORMAT_AT..end)?) == word(CHECKSUM_AT)?;
@@ -94,7 +94,7 @@ fn unframe(bytes: &[u8]) -> Option<(u32, &[u8])> {
 
 /// What a file really holds, or nothing if it is on a bad sector. A file that may read later is an error
 /// even if its twin reads now, since it may be the only one with the last promise.
-async fn read_copy(rt: &Rt, folder: &dyn Folder, file: &dyn File) -> Result<Bytes, FileError> {
+pub async fn read_copy(rt: &Rt, folder: &dyn Folder, file: &dyn File) -> Result<Bytes, FileError> {
     let length = (file.size() as usize).next_multiple_of(ALIGNMENT);
     let is_good = |bytes: &Bytes| bytes.is_empty() || unframe(bytes).is_some();
     // Opening the witness may write, and a folder of another format is to be left alone.
@@ -109,7 +109,7 @@ async fn read_copy(rt: &Rt, folder: &dyn Folder, file: &dyn File) -> Result<Byte
 }
 
 /// The newest copy, which file has it, and its format, unless none was ever saved.
-async fn read_newest(
+pub async fn read_newest(
     rt: &Rt,
     folder: &dyn Folder,
     files: &[Rc<dyn File>; 2],
@@ -164,9 +164,12 @@ pub struct Saver {
     /// For a record with no epoch, since its node may yet join a cluster that uses that.
     oldest_format: u32,
     stored_format: Cell<u32>,
+    is_established: Cell<bool>,
     marker: VoterMarker,
     requested: Cell<u64>,
     saved: Cell<u64>,
+    /// What this process saved last.
+    saved_bytes: RefCell<Bytes>,
     progress: Signal,
 }
 
@@ -194,9 +197,11 @@ impl Saver {
                 first,
                 oldest_format,
                 stored_format,
+                is_established: Cell::new(record.ledger.is_established),
                 marker,
                 requested,
                 saved,
+                saved_bytes: RefCell::default(),
                 progress: Signal::default(),
             },
             record,
@@ -233,21 +238,54 @@ impl Saver {
         self.marker.found_rollback
     }
 
+    /// Whether this process found the very record that the last one synced.
+    pub fn is_proven_by_marker(&self) -> bool {
+        self.marker.is_proven
+    }
+
+    /// Of the newest record that is durable.
+    pub fn serial(&self) -> u64 {
+        self.saved.get()
+    }
+
+    /// Gives later records higher serials than this. Only for use before the first write.
+    pub fn continue_after(&self, serial: u64) {
+        self.requested.update(|requested| requested.max(serial));
+    }
+
+    /// The newest record that is durable, as its files have it, with its serial. Only for use after the first write.
+    pub fn last_saved(&self) -> (u64, Bytes) {
+        (self.saved.get(), self.saved_bytes.borrow().clone())
+    }
+
+    pub async fn until_saved_after(&self, serial: u64) {
+        self.progress.until(|| (self.saved.get() > serial).then_some(())).await;
+    }
+
     /// Writes both copies. Only for use before [`run`](Self::run).
     pub async fn write(&self, record: Record) -> Result<(), FileError> {
         self.request();
+        // The record may be the anchor's, and later than the one that was found.
+        self.stored_format.set(record.ledger.format);
+        self.is_established.set(record.ledger.is_established);
         let bytes = self.begin_write(record);
         for file in self.in_order() {
             file.write_synced(0, vec![bytes.clone()]).await?;
         }
         self.marker.end_write();
         self.saved.set(self.requested.get());
+        self.saved_bytes.replace(bytes);
         Ok(())
     }
 
     /// Of the newest epoch that is durable.
     pub fn stored_format(&self) -> u32 {
         self.stored_format.get()
+    }
+
+    /// Whether that epoch's cluster has had three hosts.
+    pub fn is_established(&self) -> bool {
+        self.is_established.get()
     }
 
     /// Says that the record has changed.
@@ -281,7 +319,7 @@ impl Saver {
         loop {
             self.progress.until(|| (self.requested.get() > self.saved.get()).then_some(())).await;
             let record = current();
-            let format = record.ledger.format;
+            let (format, is_established) = (record.ledger.format, record.ledger.is_established);
             let (serial, history, bytes) = (self.requested.get(), record.history(), self.begin_write(record));
             for file in self.in_order() {
                 while let Err(error) = file.write_synced(0, vec![bytes.clone()]).await {
@@ -292,8 +330,10 @@ impl Saver {
                 }
                 self.marker.end_write();
                 self.stored_format.set(format);
+                self.is_established.set(is_established);
                 on_saved(&history).await;
                 self.saved.set(serial);
+                self.saved_bytes.replace(bytes.clone());
                 self.progress.notify();
             }
         }

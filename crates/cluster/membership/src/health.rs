@@ -46,6 +46,7 @@ impl Node {
         problems.extend(self.rival_problem());
         problems.extend(self.majority_problem());
         problems.extend(self.host_problem(&ledger));
+        problems.extend(self.anchor_problem());
         if !self.fit.get() {
             problems.push(format!("{me} has a failing or very slow drive"));
         }

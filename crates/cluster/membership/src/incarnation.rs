@@ -33,6 +33,7 @@ pub struct VoterMarker {
     marker: Box<dyn Marker>,
     note: Cell<Note>,
     pub found_rollback: bool,
+    pub is_proven: bool,
 }
 
 impl VoterMarker {
@@ -52,7 +53,8 @@ impl VoterMarker {
         };
         let synced = found.unwrap_or_default();
         let found_rollback = last.is_some_and(|last| last.incarnation != incarnation);
-        Self { marker, note: Cell::new(Note { incarnation, synced, in_flight: synced }), found_rollback }
+        let note = Cell::new(Note { incarnation, synced, in_flight: synced });
+        Self { marker, note, found_rollback, is_proven: last.is_some() && !found_rollback }
     }
 
     pub fn incarnation(&self) -> Incarnation {

@@ -6,6 +6,7 @@
 
 mod acceptor;
 mod agenda;
+mod anchor;
 mod attendance;
 mod attestation;
 mod bulletin;
@@ -49,6 +50,7 @@ use std::rc::Rc;
 use std::sync::Arc;
 use std::time::Duration;
 
+pub use anchor::{NO_EVIDENCE, accuse, describe_missing_evidence};
 pub use attestation::Margin;
 pub use bulletin::Bulletin;
 use bytes::Bytes;
@@ -184,6 +186,49 @@ impl Membership {
         self.0.is_on_copy()
     }
 
+    /// Whether it has rebooted, its anchor may have gone back with its folder, and no operator has said otherwise.
+    pub fn lacks_evidence(&self) -> bool {
+        self.0.lacks_evidence()
+    }
+
+    /// Whether that would be so after a reboot.
+    pub fn is_anchor_no_evidence(&self) -> bool {
+        self.0.is_anchor_no_evidence()
+    }
+
+    /// How many frames the anchor knows the keeper to have synced.
+    pub fn floor(&self) -> u64 {
+        self.0.anchor.floor()
+    }
+
+    /// Stamps the folder and saves the anchor, which [`join`](Self::join) otherwise does. A node with a keeper calls this
+    /// once that has judged its files, and before it answers anybody. `was_accused` is whether it called [`accuse`].
+    pub async fn start_anchor(&self, was_accused: bool) -> Result<(), StartError> {
+        if was_accused {
+            self.0.started_behind_anchor.set(true);
+            self.0.attestation.refute(self.0.saver.incarnation());
+        }
+        Ok(self.0.anchor.start(&self.0).await?)
+    }
+
+    /// Whether the folder was found to be behind its anchor, so that its keeper must count its logs as lost.
+    pub fn started_behind_anchor(&self) -> bool {
+        self.0.started_behind_anchor.get()
+    }
+
+    /// Has the anchor note that the keeper has synced so many frames, without waiting for that.
+    pub fn raise_floor(&self, frames: u64) {
+        // Until then the folder may yet erase its logs, which hold no data.
+        if self.0.saver.is_established() {
+            self.0.anchor.set_floor(frames);
+        }
+    }
+
+    /// For a clean stop. It waits a second at most.
+    pub async fn stamp_folder(&self) {
+        self.0.anchor.stop(&self.0).await
+    }
+
     /// Whether the epoch doesn't list the node's present incarnation as a voter, as after a reboot.
     pub fn is_unproven_voter(&self) -> bool {
         !self.0.is_proven()
@@ -194,9 +239,9 @@ impl Membership {
         self.0.is_contested()
     }
 
-    /// Whether it is a voter that has heard too few hosts since its reboot. It must answer no takeover.
+    /// Whether it is a voter that has heard too few hosts since its reboot, or lacks evidence. It must answer no takeover.
     pub fn holds_up_takeovers(&self) -> bool {
-        self.0.holds_up_takeovers()
+        self.0.withholds_takeovers()
     }
 
     /// Whether this node has met that epoch, and can't take it on.

@@ -15,6 +15,7 @@ use tokio::sync::watch;
 
 use crate::acceptor::Acceptor;
 use crate::agenda::Agenda;
+use crate::anchor::Anchor;
 use crate::attendance::Attendance;
 use crate::attestation::Attestation;
 use crate::eras::Encounters;
@@ -57,6 +58,8 @@ pub struct Node {
     pub unused_name: Option<String>,
     pub started_on_copy: bool,
     pub started_rolled_back: bool,
+    /// The keeper may find that out, once it has read its files.
+    pub started_behind_anchor: Cell<bool>,
     pub attestation: Attestation,
     pub attendance: RefCell<Attendance>,
     pub phase: Cell<Phase>,
@@ -70,6 +73,7 @@ pub struct Node {
 
     // What the folder keeps.
     pub saver: Saver,
+    pub anchor: Rc<Anchor>,
     pub ledger: RefCell<Rc<Ledger>>,
     pub acceptor: RefCell<Acceptor>,
     pub abandoned_for: RefCell<Option<Address>>,
@@ -148,6 +152,12 @@ impl Node {
             invitations: self.invitations.borrow().clone(),
             given_up_in: self.given_up_in.borrow().clone(),
         }
+    }
+
+    /// Waits until all that the record has by now is durable, in the folder and in its anchor.
+    pub async fn until_remembered(&self) {
+        self.saver.settled().await;
+        self.anchor.until_copied(self.saver.serial()).await;
     }
 
     /// This node's entry, as its configuration has it.

@@ -22,9 +22,9 @@ pub async fn is_copy(folder: &dyn Folder) -> bool {
 }
 
 impl Node {
-    /// Whether it started on a copy of its folder, and has seen no epoch that was decided since.
+    /// Whether it started on a copy of its folder or behind its anchor, and has seen no epoch that was decided since.
     pub fn is_on_copy(&self) -> bool {
-        self.started_on_copy && !self.is_listed(&self.ledger())
+        (self.started_on_copy || self.started_behind_anchor.get()) && !self.is_listed(&self.ledger())
     }
 
     /// Leaves the file alone until an epoch that lists this life is stored, so that the sign outlasts restarts.
@@ -38,9 +38,14 @@ impl Node {
             if self.started_on_copy && noted == 0 && folder.remove(NAME).await.is_ok() {
                 let _ = folder.sync().await;
             }
-            if self.started_rolled_back && noted == 0 {
+            let signs = [
+                (signs::ROLLED_BACK, self.started_rolled_back),
+                (signs::BEHIND_ANCHOR, self.started_behind_anchor.get()),
+                (signs::UNANCHORED, self.anchor.is_unanchored),
+            ];
+            for (sign, _) in signs.into_iter().filter(|&(_, is_put)| is_put && noted == 0) {
                 // A sign that stays only makes the next boot count for less.
-                let _ = signs::remove(folder, signs::ROLLED_BACK).await;
+                let _ = signs::remove(folder, sign).await;
             }
             if let Err(error) = birthmark::renew(folder, NAME).await {
                 tracing::debug!(%error, "can't note the folder's origin");

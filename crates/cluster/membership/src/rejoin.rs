@@ -48,6 +48,7 @@ pub async fn take_new_id(
     give_up_logs: impl AsyncFnOnce(OldLogs) -> Result<(), FileError>,
 ) -> Result<(), FileError> {
     give_up_logs(OldLogs::Keep).await?;
+    crate::anchor::keep_name(&*env.folder, node).await?;
     saver.write(Record { ledger, given_up_in, ..Record::blank(&env.rt) }).await?;
     tracing::warn!(old = %node, "this node was removed or replaced; it rejoins as a new one, with its objects and logs");
     Ok(())

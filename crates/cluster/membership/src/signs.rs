@@ -6,6 +6,10 @@ use kelpie_env::{FileError, Folder};
 
 /// The folder was found to be behind its marker, and no epoch has listed a start since.
 pub const ROLLED_BACK: &str = "rolled-back";
+/// The same, but it was found to be behind its [anchor](crate::anchor).
+pub const BEHIND_ANCHOR: &str = "behind-anchor";
+/// Its anchor was a copy or was gone, and so showed nothing, and no epoch has listed a start since.
+pub const UNANCHORED: &str = "unanchored";
 
 pub async fn is_put(folder: &dyn Folder, sign: &str) -> Result<bool, FileError> {
     Ok(folder.list().await?.iter().any(|name| name == sign))

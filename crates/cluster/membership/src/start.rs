@@ -13,6 +13,7 @@ use kelpie_types::{ClusterId, EpochId, Life, NodeId};
 use tokio::sync::watch;
 
 use crate::agenda::Agenda;
+use crate::anchor::{Anchor, Judgement};
 use crate::attendance::Attendance;
 use crate::attestation::Attestation;
 use crate::draft::Draft;
@@ -149,6 +150,17 @@ pub enum StartError {
          of reach, after `kelpie cluster confirm-history`. Then set this node's files aside, and start it empty"
     )]
     GaveUpTheCluster,
+    #[error(
+        "the anchor in {place} can't be read: {cause}. Mend its drive. Failing that, delete that folder or give --anchor \
+         another, and this node counts as one that has lost its logs"
+    )]
+    AnchorUnreadable { place: String, cause: String },
+    #[error(
+        "the data folder is of another history than the one that this host last had, which its anchor in {place} \
+         remembers; nothing was changed. Put back the folder that it last ran on, or an empty one. If this one is \
+         wanted, delete the anchor's folder, and this node counts as one that has lost its logs"
+    )]
+    AnchorDiverged { place: String },
     /// Only a release that let members change their names can have done that.
     #[error("the data folder is from before this node was renamed {name}; start it again")]
     Renamed { name: String },
@@ -199,7 +211,8 @@ impl Node {
         mut config: Config,
         give_up_logs: impl AsyncFnOnce(OldLogs) -> Result<(), FileError>,
     ) -> Result<(Rc<Self>, Heartbeats), StartError> {
-        let (saver, record) = open_folder(&env, &config, give_up_logs).await?;
+        let (saver, mut record) = open_folder(&env, &config, give_up_logs).await?;
+        let judgement = Judgement::reach(&env, &saver, &mut record).await?;
         let stored = record.history();
         let Record { node, ledger, acceptor, abandoned_for, invitations, given_up_in } = record;
         let unused_name = keep_members_name(&ledger, node, &mut config.name);
@@ -219,9 +232,10 @@ impl Node {
         if saver.found_rollback() {
             signs::put(&*env.folder, signs::ROLLED_BACK).await?;
         }
+        judgement.put_signs(&*env.folder).await?;
         let started_rolled_back = signs::is_put(&*env.folder, signs::ROLLED_BACK).await?;
         let rivals = RefCell::new(Rivals::open(&*env.folder).await?);
-        let is_evidently_restored = started_on_copy || started_rolled_back;
+        let is_evidently_restored = started_on_copy || started_rolled_back || judgement.is_old();
         let attestation = Attestation::open(&env, node, saver.incarnation(), is_evidently_restored);
         let life = Life(env.rt.random());
         let identity = Identity { node, life };
@@ -229,6 +243,8 @@ impl Node {
         let mut agenda = Agenda::new(config.repair_after);
         agenda.follow(&ledger, env.rt.now());
         let node = Rc::new(Self {
+            started_behind_anchor: Cell::new(judgement.is_old()),
+            anchor: Anchor::new(&env, judgement),
             env,
             config,
             identity,
@@ -293,6 +309,7 @@ impl Node {
     }
 
     pub async fn join(self: &Rc<Self>, found: impl AsyncFnOnce()) -> Result<(), StartError> {
+        self.anchor.start(self).await?;
         let is_new = self.ledger().number == 0;
         if !is_new {
             self.return_to_cluster().await?;

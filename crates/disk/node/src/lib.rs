@@ -156,7 +156,7 @@ impl Node {
         let (membership, heartbeats) = Membership::open(env.clone(), config.membership, give_up_logs).await?;
         membership.check_files(&contents.epochs()).await?;
         let (keeper, store) = futures::join!(
-            OpenedKeeper::open(&env, membership.identity().node),
+            OpenedKeeper::open(&env, &membership),
             HolderThread::start(&env, &membership, config.drives, config.scrub_period)
         );
         let (keeper, (holder, sibling)) = (keeper?, store?);
@@ -177,6 +177,7 @@ impl Node {
         if cluster.is_none() && holder.read(|there| there.holder.store().usage().objects).await > 0 {
             return Err(kelpie_membership::StartError::Unlabelled.into());
         }
+        membership.start_anchor(keeper.was_accused).await?;
         membership.set_keeper_incarnation(keeper.incarnation);
         let (identity, views) = (membership.identity().clone(), membership.views());
         let peers = Peers::new(env.rt, identity.node, env.network, views, Members(membership.clone()));
@@ -194,7 +195,7 @@ impl Node {
         let gateway = Gateway::start(peers.clone(), logs.clone(), catalog.clone(), &common, 0);
         let (shards, unstarted) = shards::Shards::new(gateway.clone(), common);
         let thread_peers = ThreadPeers::new(&peers, &membership);
-        let keeper = keeper.start(thread_peers.clone(), identity.life, membership.is_on_copy()).await;
+        let keeper = keeper.start(thread_peers.clone(), &membership).await;
         let node = Rc::new(Self {
             keeper,
             folder: env.folder.clone(),
@@ -343,6 +344,7 @@ impl Node {
         self.catalog.shut_down().await;
         self.holder.ask(async |there| there.holder.store().close_stores().await).await;
         self.save_last_events().await;
+        self.membership.stamp_folder().await;
     }
 
     fn rt(&self) -> &Rt {

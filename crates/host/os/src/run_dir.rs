@@ -21,6 +21,10 @@ pub fn default_run_dir() -> PathBuf {
     format!("/dev/shm/kelpie-{}", rustix::process::geteuid().as_raw()).into()
 }
 
+pub fn is_in_memory(path: &Path) -> io::Result<bool> {
+    Ok(rustix::fs::statfs(path)?.f_type == libc::TMPFS_MAGIC)
+}
+
 #[derive(Debug, thiserror::Error)]
 enum Unusable {
     #[error("it is not on tmpfs")]
@@ -71,7 +75,7 @@ fn check(path: &Path, data: &Path) -> Result<(), Unusable> {
     let is_ours = metadata.uid() == rustix::process::geteuid().as_raw();
     let others_may_write = metadata.mode() & 0o022 != 0;
     let others_may_delete = others_may_write && metadata.mode() & libc::S_ISVTX == 0;
-    if rustix::fs::statfs(path).map_err(io::Error::from)?.f_type != libc::TMPFS_MAGIC {
+    if !is_in_memory(path)? {
         Err(Unusable::NotInMemory)
     } else if path.canonicalize()?.starts_with(data.canonicalize()?) {
         Err(Unusable::InsideData)

@@ -13,6 +13,7 @@ mod blank;
 mod blanker;
 mod cleaner;
 mod dropped;
+mod floor;
 mod frame;
 mod incarnation;
 mod index;
@@ -37,6 +38,7 @@ use kelpie_types::{ClusterId, EpochId, Incarnation, LogId, Position};
 use serde::{Deserialize, Serialize};
 
 pub use crate::dropped::Dropped;
+pub use crate::floor::Floor;
 pub use crate::rereading::Condition;
 use crate::state::{Awaited, Shared};
 
@@ -147,7 +149,17 @@ impl Wal {
         folder: Rc<dyn Folder>,
         marker: Box<dyn Marker>,
     ) -> Result<(Wal, Recovered), OpenError> {
-        let (janitor, recovered) = recovery::recover(rt.clone(), folder, marker).await?;
+        Self::open_above(rt, folder, marker, Floor::default()).await
+    }
+
+    /// The same, for files that are known to have synced so much.
+    pub async fn open_above(
+        rt: Rt,
+        folder: Rc<dyn Folder>,
+        marker: Box<dyn Marker>,
+        floor: Floor,
+    ) -> Result<(Wal, Recovered), OpenError> {
+        let (janitor, recovered) = recovery::recover(rt.clone(), folder, marker, floor).await?;
         let shared = janitor.shared();
         let tasks = [
             rt.task(writer::run(shared.clone())),
@@ -155,6 +167,12 @@ impl Wal {
             rt.task(janitor.run()),
         ];
         Ok((Self { shared, _tasks: Rc::new(tasks) }, recovered))
+    }
+
+    /// A [`Floor`] that no crash can take these files below, as soon as there is another than `floor`.
+    pub async fn next_floor(&self, floor: u64) -> u64 {
+        let shared = &self.shared;
+        shared.committed.until(|| Some(shared.state.borrow().next_serial).filter(|&it| it != floor)).await
     }
 
     /// Says that [`Recovered::dropped`] may be forgotten, once all that is queued now is durable.

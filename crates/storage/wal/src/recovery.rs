@@ -1,7 +1,7 @@
 //! Reading everything back at start, and telling a torn tail from damage.
 //!
 //! Only one frame is ever being written. So a frame is known to have been synced if a later one exists,
-//! the manifest has sealed it, or the run directory names it.
+//! the manifest has sealed it, the run directory names it, or it is under the [floor](crate::Floor).
 //!
 //! | Found                           | Known synced                        | Not known synced        |
 //! |---------------------------------|-------------------------------------|-------------------------|
@@ -33,7 +33,7 @@ use crate::janitor::{Janitor, write_zeros};
 use crate::manifest::{Listing, Loaded, Manifest, ManifestFiles, SEGMENT_PREFIX};
 use crate::state::{Shared, State};
 use crate::writer::FRAME_SIZE_MAX;
-use crate::{Dropped, Key, OpenError, Recovered, bad_sectors};
+use crate::{Dropped, Floor, Key, OpenError, Recovered, bad_sectors};
 
 /// A place in the segments. Later ones compare higher.
 #[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
@@ -87,6 +87,7 @@ pub async fn recover(
     rt: Rt,
     folder: Rc<dyn Folder>,
     marker: Box<dyn Marker>,
+    floor: Floor,
 ) -> Result<(Janitor, Recovered), OpenError> {
     let witness = Witness::open(&rt, &*folder).await?;
     let (manifest_files, loaded) = ManifestFiles::open(&witness, &*folder).await?;
@@ -111,7 +112,12 @@ pub async fn recover(
     }
     let noted = Progress::load(&*marker);
     let noted_before = noted.map_or(0, |noted| noted.synced.serial + 1);
-    let to_wipe = replay.finish(manifest.sealed_before.max(noted_before))?;
+    let is_proven = noted.is_some_and(|noted| replay.ends_near(noted.synced));
+    let floor_before = if is_proven { 0 } else { floor.frames };
+    if !replay.is_incomplete && (manifest.sealed_before..floor_before).contains(&replay.next_serial) {
+        floor.on_rollback.await?;
+    }
+    let to_wipe = replay.finish(manifest.sealed_before.max(noted_before).max(floor_before))?;
     let may_hide_a_frame = replay.may_hide_a_frame;
     let entries = replay.index.heads().collect();
 
@@ -140,7 +146,8 @@ pub async fn recover(
     let shared = Shared::new(rt, folder.clone(), witness, marker, incarnation, state);
     // The damage is on record before any of the evidence is deleted.
     let mut janitor = Janitor::start(shared.clone(), manifest_files, is_incomplete).await?;
-    if let Some(synced) = latest[0] {
+    // Otherwise the marker would prove the same old files whole, if they were put back again.
+    if let Some(synced) = latest[0].filter(|_| !is_incomplete) {
         Progress { incarnation, synced }.store(&*shared.marker);
     }
     // Left in place, a torn frame's table could turn up again behind the frames written over it.
@@ -250,6 +257,11 @@ impl Replay {
             }
         }
         Ok(wipes)
+    }
+
+    /// Whether the frame is the last that was found, or the one before it.
+    fn ends_near(&self, frame: FrameId) -> bool {
+        [self.tail.as_ref().map(|tail| tail.frame.id), self.latest[0]].contains(&Some(frame))
     }
 
     fn bad_pages_past_end(&self) -> impl Iterator<Item = &Spot> {

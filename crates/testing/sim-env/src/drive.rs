@@ -41,6 +41,8 @@ pub struct DriveCounters {
 pub(crate) struct Device {
     pub executor: Rc<Executor>,
     pub directory: RefCell<Directory>,
+    /// If it has a data directory, the drive with that one's anchor.
+    anchor: Option<Drive>,
     pub counters: RefCell<DriveCounters>,
     pub has_page_cache: Cell<bool>,
     pub failing_reads: Cell<f64>,
@@ -102,11 +104,19 @@ impl Device {
     }
 }
 
-/// A copy of a folder's files, as `cp` would have seen them, each with its times of birth and of change.
+/// A copy of a folder's files, as `cp` would have seen them, each with its times of birth and of change. That of a data
+/// directory has its host's anchor too.
 #[derive(Clone, Default)]
-pub struct DriveImage(BTreeMap<String, (Contents, Times)>);
+pub struct DriveImage(BTreeMap<String, (Contents, Times)>, Option<Rc<DriveImage>>);
 
 type Times = (u64, u64);
+
+impl DriveImage {
+    /// Without the anchor, which then stays as it is when this is put back.
+    pub fn volume_alone(&self) -> Self {
+        Self(self.0.clone(), None)
+    }
+}
 
 /// A handle on a drive that holds one folder. It starts empty and healthy, with room for 1 TiB.
 #[derive(Clone)]
@@ -114,8 +124,13 @@ pub struct Drive(Rc<Device>);
 
 impl Drive {
     pub(crate) fn new(executor: Rc<Executor>) -> Self {
+        Self::beside(executor, None)
+    }
+
+    pub(crate) fn beside(executor: Rc<Executor>, anchor: Option<Drive>) -> Self {
         Self(Rc::new(Device {
             executor,
+            anchor,
             directory: RefCell::default(),
             counters: RefCell::default(),
             has_page_cache: Cell::default(),
@@ -194,18 +209,30 @@ impl Drive {
             files
                 .map(|(name, inode)| (name, (inode.cached.clone(), (inode.birth_time, inode.change_time))))
                 .collect(),
+            self.0.anchor.as_ref().map(|anchor| Rc::new(anchor.copy())),
         )
     }
 
-    /// Replaces the folder, durably, and leaves no sign of it on the drive, like going back to a snapshot of the
-    /// volume. Kill the process first.
+    /// Replaces the folder, durably, and leaves no sign of it on the drive, like going back to a snapshot. The host's
+    /// anchor goes back too, unless the image is of the [volume alone](DriveImage::volume_alone). Kill the process first.
     pub fn restore(&self, image: &DriveImage) {
         self.replace_files(image, |_, times| times);
+        self.restore_anchor(image, Self::restore);
+    }
+
+    /// The same, leaving the anchor as it is.
+    pub fn restore_volume(&self, image: &DriveImage) {
+        self.restore(&image.volume_alone());
+    }
+
+    fn restore_anchor(&self, image: &DriveImage, how: fn(&Self, &DriveImage)) {
+        self.0.anchor.iter().zip(&image.1).for_each(|(anchor, image)| how(anchor, image));
     }
 
     /// The same by copying the files into an empty folder, so that they are born anew.
     pub fn restore_files(&self, image: &DriveImage) {
         self.replace_files(image, |_, _| (self.0.executor.serial(), self.0.executor.serial()));
+        self.restore_anchor(image, Self::restore_files);
     }
 
     /// The same by copying them over those that are there, which keep their own birth times.
@@ -215,6 +242,7 @@ impl Drive {
             let now = self.0.executor.serial();
             (present.get(name).map_or(now, |&(_, (born, _))| born), now)
         });
+        self.restore_anchor(image, Self::restore_files_in_place);
     }
 
     fn replace_files(&self, image: &DriveImage, times: impl Fn(&str, Times) -> Times) {

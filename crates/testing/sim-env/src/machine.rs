@@ -19,6 +19,8 @@ pub(crate) struct Host {
     pub clock: Rc<Clock>,
     pub cpu_costs: Rc<Cell<CpuCosts>>,
     pub drive: Drive,
+    pub anchor: Drive,
+    pub is_anchor_separate: Cell<bool>,
     /// Its other drives, by path.
     pub mounts: RefCell<BTreeMap<String, Drive>>,
     /// The run directory.
@@ -44,6 +46,10 @@ impl Host {
         [self.drive.clone()].into_iter().chain(self.mounts.borrow().values().cloned()).collect()
     }
 
+    pub fn drives_and_anchor(&self) -> Vec<Drive> {
+        self.drives().into_iter().chain([self.anchor.clone()]).collect()
+    }
+
     /// Breaks the reference cycles that pass through this host.
     pub fn scrap(&self) {
         if let Some(process) = self.process() {
@@ -61,13 +67,16 @@ pub struct Machine(pub(crate) Rc<Host>);
 impl Machine {
     pub(crate) fn new(fabric: &Rc<Fabric>, address: Address, clock_reading: u64) -> Self {
         let executor = &fabric.executor;
+        let anchor = Drive::new(executor.clone());
         let machine = Self(Rc::new(Host {
             id: executor.serial(),
             fabric: fabric.clone(),
             address: RefCell::new(address.clone()),
             clock: Clock::new(executor.clone(), clock_reading),
             cpu_costs: Rc::default(),
-            drive: Drive::new(executor.clone()),
+            drive: Drive::beside(executor.clone(), Some(anchor.clone())),
+            anchor,
+            is_anchor_separate: Cell::new(true),
             mounts: RefCell::default(),
             markers: RefCell::default(),
             reboots: Cell::default(),
@@ -108,7 +117,7 @@ impl Machine {
     pub fn reboot(&self) {
         self.kill();
         self.0.markers.take();
-        self.drives().iter().for_each(Drive::empty_page_cache);
+        self.0.drives_and_anchor().iter().for_each(Drive::empty_page_cache);
         self.0.reboots.update(|reboots| reboots + 1);
     }
 
@@ -121,13 +130,13 @@ impl Machine {
     /// Peers see the connections break; to have the machine fall silent instead, isolate it first.
     pub fn power_cut(&self) {
         self.reboot();
-        self.drives().iter().for_each(Drive::lose_power);
+        self.0.drives_and_anchor().iter().for_each(Drive::lose_power);
     }
 
     /// A power cut that leaves nothing to chance: all that wasn't synced is lost.
     pub fn power_cut_losing_all(&self) {
         self.reboot();
-        self.drives().iter().for_each(Drive::drop_unsynced);
+        self.0.drives_and_anchor().iter().for_each(Drive::drop_unsynced);
     }
 
     /// The one with its data directory.
@@ -135,7 +144,17 @@ impl Machine {
         self.0.drive.clone()
     }
 
-    /// That one, and then those that are mounted, in the order of their paths.
+    /// The one with its anchor, which [`drives`](Self::drives) doesn't list.
+    pub fn anchor(&self) -> Drive {
+        self.0.anchor.clone()
+    }
+
+    /// Whether its later processes are told that no snapshot has both the anchor and the data directory, as at first.
+    pub fn set_anchor_separate(&self, is_separate: bool) {
+        self.0.is_anchor_separate.set(is_separate);
+    }
+
+    /// The one with its data directory, and then those that are mounted, in the order of their paths.
     pub fn drives(&self) -> Vec<Drive> {
         self.0.drives()
     }

@@ -9,8 +9,8 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use kelpie_env::{
-    Bound, BoundCounts, Bounds, Datagrams, Env, Files, Instant, Local, Role, Rt, Runtime, Service, Signal,
-    Thread, Threads,
+    AnchorPlace, Bound, BoundCounts, Bounds, Datagrams, Env, Files, Instant, Local, Role, Rt, Runtime,
+    Service, Signal, Thread, Threads,
 };
 
 use crate::cpu::Core;
@@ -46,7 +46,7 @@ impl Running {
             self.host.process.take();
             self.host.clock.set_stopped(false);
             self.executor().kill(&self.group);
-            self.host.drives().iter().for_each(crate::Drive::abandon_operations);
+            self.host.drives_and_anchor().iter().for_each(crate::Drive::abandon_operations);
             self.inbox.take();
             // Dropped by the event loop, as the caller may be inside it.
             let service = (self.service.take(), self.thread_services.take());
@@ -177,6 +177,10 @@ impl Process {
             rt: self.rt(),
             network: self.0.clone(),
             folder,
+            anchor: Some(AnchorPlace {
+                folder: self.0.host.anchor.folder(self.0.group.clone()),
+                is_separate: self.0.host.is_anchor_separate.get(),
+            }),
             run_dir: Rc::new(self.clone()),
             threads: Rc::new(self.clone()),
         }

@@ -105,6 +105,10 @@ fn a_replaced_folder_is_no_sign_that_its_successor_is_gone() {
 /// and reach only those that have left. n2 starts on a backup of that time too, or on an empty folder.
 /// Gives the cluster, and the hosts that joined later.
 fn three_leave_and_return(is_third_emptied: bool, restore: Restore) -> (Cluster, Vec<usize>) {
+    three_leave_and_return_by(is_third_emptied, [restore; 3])
+}
+
+fn three_leave_and_return_by(is_third_emptied: bool, restores: [Restore; 3]) -> (Cluster, Vec<usize>) {
     let mut cluster = five();
     let backups = back_up(&cluster);
     let mut later = Vec::new();
@@ -123,7 +127,7 @@ fn three_leave_and_return(is_third_emptied: bool, restore: Restore) -> (Cluster,
     cluster.run_for(secs(1));
 
     (0..cluster.hosts.len()).for_each(|index| cluster.machine(index).power_cut());
-    (0..3).for_each(|index| restore(&cluster.machine(index).drive(), &backups[index]));
+    (0..3).for_each(|index| restores[index](&cluster.machine(index).drive(), &backups[index]));
     if is_third_emptied {
         cluster.machine(2).drive().wipe();
     }
@@ -186,16 +190,35 @@ fn two_copies_at_a_time_need_no_operator_and_three_need_one_word() {
     cluster.settle(secs(20));
 }
 
-// Known issue: bug 136.
-// Known issue: bug 2. This case is all that is left of it.
+/// Bugs 2 and 136.
+#[test]
+fn a_removed_voter_makes_no_epoch_with_two_others_whose_volumes_alone_went_back() {
+    for is_third_emptied in [false, true] {
+        let (mut cluster, later) = three_leave_and_return(is_third_emptied, Drive::restore_volume);
+        (2..5).for_each(|index| cluster.machine(index).power_cut());
+        later.iter().for_each(|&index| cluster.start(index));
+        expect_setting_kept(&mut cluster);
+    }
+}
+
+/// The others go back whole.
+#[test]
+fn one_anchor_among_the_three_is_enough() {
+    for anchored in 0..3 {
+        let mut restores: [Restore; 3] = [Drive::restore; 3];
+        restores[anchored] = Drive::restore_volume;
+        three_leave_and_return_by(false, restores);
+    }
+}
+
+// Known issue: bug 3000.
 #[test]
 #[should_panic(expected = "five voters made a second epoch")]
 fn a_removed_voter_on_an_older_copy_makes_no_epoch_with_two_that_are_lost() {
     three_leave_and_return(false, Drive::restore);
 }
 
-// Known issue: bug 136.
-// Known issue: bug 2. This case is all that is left of it.
+// Known issue: bug 3000.
 #[test]
 #[should_panic(expected = "five voters made a second epoch")]
 fn an_empty_folder_under_a_removed_voters_name_makes_no_epoch_with_two_that_are_lost() {

@@ -41,6 +41,22 @@ fn with_a_forgotten_removal(seed: u64) -> (Cluster, usize, NodeId) {
     (cluster, down, id)
 }
 
+/// Bug 1000 takes hosts that go back whole.
+#[test]
+fn a_removal_needs_no_operator_after_two_of_its_three_voters_volumes_go_back() {
+    let (mut cluster, down, id, backup) = with_one_down(1);
+    let voters = cluster.voters();
+    voters[3..].iter().for_each(|&index| cluster.machine(index).power_cut());
+    assert_eq!(cluster.request(voters[0], Request::Remove { nodes: vec![id] }), Ok(()));
+    cluster.run_for(secs(1));
+    voters.iter().for_each(|&index| cluster.machine(index).power_cut());
+    voters[1..3].iter().for_each(|&index| cluster.machine(index).drive().restore_volume(&backup[index]));
+    cluster.start_all();
+    cluster.machine(down).kill();
+    cluster.settle(secs(60));
+    assert!(cluster.newest().is_removed(id));
+}
+
 // Known issue: bug 1000.
 #[test]
 #[should_panic(expected = "two rollbacks need an operator")]

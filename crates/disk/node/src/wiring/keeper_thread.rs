@@ -13,7 +13,7 @@ use kelpie_log::{Keeper, Logs, Permits};
 use kelpie_membership::{Bulletin, Membership};
 use kelpie_peers::{Peers, Sibling};
 use kelpie_types::{ClusterId, EpochId, Incarnation, Life, NodeId};
-use kelpie_wal::{OpenError, Wal};
+use kelpie_wal::{Floor, OpenError, Wal};
 use tokio::sync::oneshot;
 
 use crate::wiring::thread_peers::ThreadPeers;
@@ -43,6 +43,8 @@ pub(crate) struct OpenedKeeper {
     pub cluster: Option<ClusterId>,
     pub epoch: Option<EpochId>,
     pub incarnation: Incarnation,
+    /// Its files had gone back below the anchor's floor.
+    pub was_accused: bool,
     start: oneshot::Sender<Start>,
 }
 
@@ -50,37 +52,64 @@ struct Start {
     peers: ThreadPeers,
     life: Life,
     is_on_copy: bool,
+    is_behind_anchor: bool,
     started: oneshot::Sender<RemoteKeeper>,
 }
 
 impl OpenedKeeper {
-    pub async fn open(env: &Env, me: NodeId) -> Result<Self, OpenError> {
+    pub async fn open(env: &Env, membership: &Membership) -> Result<Self, OpenError> {
+        let (me, floor) = (membership.identity().node, membership.floor());
         let (sender, opened) = oneshot::channel();
-        env.threads.spawn(Role::Keeper, Box::new(move |thread| Box::pin(run(thread, me, sender))));
+        env.threads.spawn(Role::Keeper, Box::new(move |thread| Box::pin(run(thread, me, floor, sender))));
         opened.await.expect(THREAD_LASTS)
     }
 
-    pub async fn start(self, peers: ThreadPeers, life: Life, is_on_copy: bool) -> RemoteKeeper {
+    pub async fn start(self, peers: ThreadPeers, membership: &Membership) -> RemoteKeeper {
+        let life = membership.identity().life;
+        let (is_on_copy, is_behind_anchor) = (membership.is_on_copy(), membership.started_behind_anchor());
         let (started, keeper) = oneshot::channel();
-        drop(self.start.send(Start { peers, life, is_on_copy, started }));
+        drop(self.start.send(Start { peers, life, is_on_copy, is_behind_anchor, started }));
         keeper.await.expect(THREAD_LASTS)
     }
 }
 
-async fn run(thread: Thread, me: NodeId, opened: oneshot::Sender<Result<OpenedKeeper, OpenError>>) {
+async fn run(
+    thread: Thread,
+    me: NodeId,
+    floor: u64,
+    opened: oneshot::Sender<Result<OpenedKeeper, OpenError>>,
+) {
     let Thread { rt, network, open_files, serve } = thread;
     let Files { folder, run_dir, .. } = open_files();
     let marker = run_dir.marker(&format!("keeper-{me}"));
-    let (wal, recovered) = match Wal::open(rt.clone(), folder.clone(), marker).await {
+    let was_accused = Rc::new(std::cell::Cell::new(false));
+    let on_rollback = {
+        let (folder, was_accused) = (folder.clone(), was_accused.clone());
+        Box::pin(async move {
+            was_accused.set(true);
+            kelpie_membership::accuse(&*folder).await
+        })
+    };
+    let floor = Floor { frames: floor, on_rollback };
+    let (wal, mut recovered) = match Wal::open_above(rt.clone(), folder.clone(), marker, floor).await {
         Ok(found) => found,
         Err(error) => return drop(opened.send(Err(error))),
     };
     let (start, may_start) = oneshot::channel();
-    let incarnation = recovered.incarnation;
-    drop(opened.send(Ok(OpenedKeeper { cluster: wal.cluster(), epoch: wal.epoch(), incarnation, start })));
-    let Ok(Start { peers, life, is_on_copy, started }) = may_start.await else { return };
+    let (incarnation, was_accused) = (recovered.incarnation, was_accused.get());
+    drop(opened.send(Ok(OpenedKeeper {
+        cluster: wal.cluster(),
+        epoch: wal.epoch(),
+        incarnation,
+        was_accused,
+        start,
+    })));
+    let Ok(Start { peers, life, is_on_copy, is_behind_anchor, started }) = may_start.await else {
+        return;
+    };
     // Files that were converted from format 9 or 10 aren't blanked yet.
     wal.begin_blanking();
+    recovered.is_incomplete |= is_behind_anchor;
 
     let is_attested = Rc::new(std::cell::Cell::new(false));
     let on_bulletin = {

@@ -34,10 +34,22 @@ impl Node {
         self.rt().spawn(self.clone().watch_fullness());
         self.rt().spawn(self.clone().keep_balance());
         self.rt().spawn(self.clone().scrub_folder());
+        self.rt().spawn(self.clone().raise_floor());
         self.rt().spawn(self.clone().end_urls());
         self.rt().spawn(self.clone().reclaim());
         self.rt().spawn(self.clone().record_events());
         self.rt().spawn(self.clone().sample_traffic());
+    }
+
+    /// A sync of the anchor for each frame would slow every write, so the floor moves once a tick at most. After a
+    /// quiet tick it moves at the first frame.
+    async fn raise_floor(self: Rc<Self>) {
+        loop {
+            let floor = self.membership.floor();
+            self.membership
+                .raise_floor(self.keeper.ask(async move |there| there.wal.next_floor(floor).await).await);
+            self.rt().sleep(TICK).await;
+        }
     }
 
     /// The holder's scrubber sees only to objects. Nothing else reads the rest of a quiet node's folder before a start.

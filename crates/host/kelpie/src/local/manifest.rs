@@ -99,6 +99,8 @@ impl Manifest {
             let flags = [
                 ("--name", Some(name.clone())),
                 ("--data", Some(data.display().to_string())),
+                // A trial cluster is on one drive, and would otherwise wait for an operator after each reboot.
+                ("--anchor", Some(dir.display().to_string())),
                 ("--secret-file", Some(secret_file.display().to_string())),
                 ("--listen", Some(peer.clone())),
                 ("--api", Some(api.clone())),

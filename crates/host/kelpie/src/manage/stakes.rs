@@ -20,7 +20,7 @@ pub fn describe(stakes: &Stakes) -> Vec<String> {
             &shards,
         ),
         list(
-            "These voters run on copies of their data folders. If those are old, every disk may go back to their \
+            "These voters run on copies of their data folders, or their anchors may have gone back with them. If those are old, every disk may go back to their \
              time. Check that `kelpie status` lists no node that was removed or replaced, and every one that has joined:",
             &stakes.restored,
         ),

@@ -5,7 +5,7 @@
 use std::net::TcpListener;
 use std::rc::Rc;
 
-use kelpie_env::Rt;
+use kelpie_env::{AnchorPlace, Rt};
 use kelpie_http_api::Certificate;
 use kelpie_os::{DataFolder, HeartbeatSocket, Keyring, PeerListener};
 
@@ -17,6 +17,7 @@ use crate::secret::warn_if_exposed;
 pub struct Claims {
     pub keyring: Keyring,
     pub folder: Rc<DataFolder>,
+    pub anchor: Option<AnchorPlace>,
     pub peers: PeerListener,
     pub heartbeats: HeartbeatSocket,
     pub api: TcpListener,
@@ -52,6 +53,7 @@ impl Claims {
         }
         let folder = DataFolder::open_with(rt.clone(), &settings.data, settings.io_engine, settings.polling)
             .map_err(Error::failed)?;
+        let anchor = super::anchor::open(rt, settings)?;
         let peers = PeerListener::bind(settings.listen).map_err(Error::failed)?;
         let heartbeats = HeartbeatSocket::bind(settings.listen, &keyring).map_err(Error::failed)?;
         let api = TcpListener::bind(settings.api).doing(format_args!("listen on {}", settings.api))?;
@@ -70,6 +72,7 @@ impl Claims {
         Ok(Self {
             keyring,
             folder,
+            anchor,
             peers,
             heartbeats,
             api,

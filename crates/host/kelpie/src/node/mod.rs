@@ -3,6 +3,7 @@
 //! A node's life: settle its `settings`, take its `claims`, open its folder, serve while `joining` the cluster and after, save, and stop.
 
 mod address;
+mod anchor;
 mod claims;
 mod joining;
 mod logging;
@@ -72,6 +73,7 @@ pub async fn run(rt: Rt, mut settings: Settings) -> Result {
     let Claims {
         keyring,
         folder,
+        anchor,
         peers,
         heartbeats: socket,
         api,
@@ -91,7 +93,8 @@ pub async fn run(rt: Rt, mut settings: Settings) -> Result {
     let threads =
         NodeThreads::start(network.clone(), folder.clone(), run_dir.clone(), settings.gateway_threads)
             .doing("start a thread")?;
-    let env = Env { rt: rt.clone(), network: network.clone(), folder, run_dir, threads: threads.clone() };
+    let env =
+        Env { rt: rt.clone(), network: network.clone(), folder, anchor, run_dir, threads: threads.clone() };
     let opened = async {
         if settings.rejoin {
             Node::prepare_to_rejoin(&env, &config(&settings, &front_ends))

@@ -52,6 +52,10 @@ pub struct Flags {
     /// [default: /dev/shm/kelpie-UID]
     #[arg(long, value_name = "DIR")]
     run_dir: Option<PathBuf>,
+    /// Where the host remembers how far --data has got. Setting it is your word that this folder is never restored
+    /// together with --data [default: kelpie-mounts under XDG_STATE_HOME, which counts only on a drive of its own]
+    #[arg(long, value_name = "DIR")]
+    anchor: Option<PathBuf>,
     /// Where to hear other nodes, on TCP and UDP
     #[arg(long, value_name = "IP:PORT")]
     listen: Option<SocketAddr>,
@@ -163,6 +167,7 @@ pub struct Settings {
     pub data_path: String,
     pub drives: Vec<String>,
     pub run_dir: PathBuf,
+    pub anchor: Option<PathBuf>,
     pub secret_file: PathBuf,
     pub listen: SocketAddr,
     pub advertise: String,
@@ -220,6 +225,7 @@ impl Flags {
                 .map(|path| exact_drive_name(path))
                 .collect::<Result<_>>()?,
             run_dir: self.run_dir.or(file.run_dir).unwrap_or_else(kelpie_os::default_run_dir),
+            anchor: self.anchor.or(file.anchor),
             secret_file: common
                 .secret_file
                 .or_else(environment::secret_file)

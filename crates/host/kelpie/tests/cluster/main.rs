@@ -5,6 +5,7 @@
 
 mod access;
 mod addresses;
+mod anchors;
 mod backups;
 mod bad_input;
 mod bench;

@@ -16,6 +16,7 @@ fn write_on_three() -> (Cluster, Image) {
     cluster.await_checkpoints();
     cluster.freeze(&[0]);
     cluster.shell("cp -a n0 n0.old");
+    cluster.back_up_anchor(0);
     cluster.thaw(&[0]);
     cluster.cut_power(&[3, 4]);
     let mut client = eventually("the disk to open", || cluster.try_connect(1, "vm"));
@@ -24,8 +25,13 @@ fn write_on_three() -> (Cluster, Image) {
     (cluster, image)
 }
 
-/// Into the same inodes, as when a volume is restored.
+/// Into the same inodes, as when an image of the whole host is restored.
 fn roll_back_in_place(cluster: &Cluster, node: usize) {
+    cluster.restore_anchor(node);
+    roll_back_volume(cluster, node);
+}
+
+pub fn roll_back_volume(cluster: &Cluster, node: usize) {
     let old = cluster.path(&format!("n{node}.old"));
     let is_newer = |path: &std::path::Path| !old.join(path.file_name().unwrap()).exists();
     cluster
@@ -121,6 +127,7 @@ fn snapshots_of_volumes_that_were_made_in_turn_bring_back_nothing_undone() {
     let (all, earlier) = (cluster.all(), Vec::from_iter(0..7));
     cluster.freeze(&all);
     earlier.iter().for_each(|node| drop(cluster.shell(&format!("cp -a n{node} n{node}.old"))));
+    earlier.iter().for_each(|&node| cluster.back_up_anchor(node));
     cluster.thaw(&all);
     names("secret").for_each(|disk| drop(create(&cluster, &disk)));
     names("old").chain(names("secret")).for_each(|disk| drop(save(&cluster, &disk, &[0; 5])));

@@ -66,6 +66,7 @@ fn roll_back_two(choose: fn(&Cluster) -> Vec<usize>) -> (Cluster, usize, Image) 
     let pair = choose(&cluster)[..2].to_vec();
     cluster.freeze(&pair);
     pair.iter().for_each(|node| _ = cluster.shell(&format!("cp -a n{node} n{node}.old")));
+    pair.iter().for_each(|&node| cluster.back_up_anchor(node));
     cluster.thaw(&pair);
 
     let mut client = cluster.connect(cluster.other_than(&pair), "vm");
@@ -79,6 +80,7 @@ fn roll_back_two(choose: fn(&Cluster) -> Vec<usize>) -> (Cluster, usize, Image) 
 
     cluster.destroy(&pair);
     pair.iter().for_each(|node| _ = cluster.shell(&format!("mv n{node}.old n{node}")));
+    pair.iter().for_each(|&node| cluster.restore_anchor(node));
     cluster.revive(&pair);
     for &node in &pair {
         cluster.assert_holds(node, "vm", &image);

@@ -153,6 +153,7 @@ fn restore_a_node_whose_path_has_changed_hands(are_notes_stale: bool) {
     attach(&cluster, &path, "--owner vm");
     cluster.stop(0);
     cluster.shell(&format!("cp -a n0 backup && cp -a {} note", note.display()));
+    cluster.back_up_anchor(0);
     cluster.revive(&[0]);
     cluster.await_ok();
     attach(&cluster, &top.path().join("sockets/two"), "--owner vm");
@@ -160,6 +161,7 @@ fn restore_a_node_whose_path_has_changed_hands(are_notes_stale: bool) {
 
     cluster.stop(0);
     cluster.shell("rm -r n0 && cp -a backup n0");
+    cluster.restore_anchor(0);
     if are_notes_stale {
         // They are never synced, so a power cut can do this.
         cluster.shell(&format!("cp -a note {}", note.display()));
@@ -194,6 +196,7 @@ fn a_restored_node_does_not_take_a_running_vm_for_one_that_was_replaced() {
     attach(&cluster);
     cluster.stop(0);
     cluster.shell("cp -a n0 backup");
+    cluster.back_up_anchor(0);
     cluster.revive(&[0]);
     cluster.await_ok();
     cluster.run("disk detach vm --node n0");
@@ -204,6 +207,7 @@ fn a_restored_node_does_not_take_a_running_vm_for_one_that_was_replaced() {
     let keepers = cluster.await_five_keepers("vm");
     cluster.stop(0);
     cluster.shell("rm -r n0 && cp -a backup n0");
+    cluster.restore_anchor(0);
     cluster.freeze(&Vec::from_iter(keepers.into_iter().filter(|&node| node != 0).skip(1)));
     let started = cluster.log(0).matches("serving api").count();
     cluster.spawn(0);
@@ -234,6 +238,7 @@ fn a_vm_that_waits_at_a_restored_socket_is_served_once_the_log_has_answered() {
     attach(&cluster);
     cluster.stop(0);
     cluster.shell(&format!("cp -a n0 backup && cp -a {} note", note.display()));
+    cluster.back_up_anchor(0);
     cluster.revive(&[0]);
     cluster.await_ok();
     cluster.run("disk detach vm --node n0");
@@ -241,6 +246,7 @@ fn a_vm_that_waits_at_a_restored_socket_is_served_once_the_log_has_answered() {
 
     cluster.stop(0);
     cluster.shell(&format!("rm -r n0 && cp -a backup n0 && cp -a note {}", note.display()));
+    cluster.restore_anchor(0);
     cluster.freeze(&[1, 2, 3, 4]);
     cluster.spawn(0);
     let stream = eventually("the socket", || UnixStream::connect(&path));

@@ -332,11 +332,13 @@ fn a_revoked_token_stays_out_after_a_restore() {
     all.iter().for_each(|&node| cluster.stop(node));
     let folders = Vec::from_iter(all.iter().map(|&node| cluster.data(node).display().to_string())).join(" ");
     cluster.shell(&format!("for folder in {folders}; do cp -a $folder $folder.backup; done"));
+    all.iter().for_each(|&node| cluster.back_up_anchor(node));
     cluster.revive(&all);
     cluster.await_ok();
     cluster.via(0, "token revoke shop");
     cluster.cut_power(&all);
     cluster.shell(&format!("for folder in {folders}; do rm -r $folder; mv $folder.backup $folder; done"));
+    all.iter().for_each(|&node| cluster.restore_anchor(node));
     cluster.revive(&all);
     let node = cluster.await_unconfirmed();
     let line =

@@ -21,6 +21,7 @@ fn voters_that_were_rolled_back_wait_for_the_one_that_remembers() {
     let mut cluster = Cluster::start(5);
     cluster.freeze(&[0, 1, 3, 4]);
     cluster.shell("mkdir old && cp --parents n[01]/member-? old");
+    (0..2).for_each(|node| cluster.back_up_anchor(node));
     cluster.thaw(&[0, 1]);
     let before = epoch(&cluster, 0);
     cluster.via(0, "scrub pause");
@@ -28,6 +29,7 @@ fn voters_that_were_rolled_back_wait_for_the_one_that_remembers() {
     cluster.cut_power(&cluster.all());
     // Writing over the files keeps their inodes, as restoring a block device does.
     cluster.shell("for file in n[01]/member-?; do cat old/$file > $file; done");
+    (0..2).for_each(|node| cluster.restore_anchor(node));
 
     cluster.revive(&[0, 1, 3, 4]);
     std::thread::sleep(LONG_SILENCE);

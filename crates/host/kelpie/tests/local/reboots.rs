@@ -83,10 +83,10 @@ fn up_brings_back_three_of_which_two_were_emptied() {
 fn up_does_not_confirm_voters_that_lack_one_of_its_nodes() {
     let cluster = Cluster::with_a_disk(3);
     cluster.run(0, "down");
-    cluster.in_folder("mkdir old && cp -a n0 n1 n2 old");
+    cluster.in_folder("mkdir old && cp -a n0 n1 n2 anchor-n[012]-* old");
     cluster.run(0, "up --detach --nodes 4");
     cluster.reboot(0..4);
-    cluster.in_folder("rm -r n0 n1 n2 n3/member-* && mv old/* .");
+    cluster.in_folder("rm -r n0 n1 n2 anchor-n[012]-* n3/member-* && mv old/* .");
 
     let mut up = cluster.command("up").stdout(Stdio::null()).stderr(Stdio::piped()).spawn().unwrap();
     let mut notes = BufReader::new(up.stderr.take().unwrap()).lines().map(Result::unwrap);

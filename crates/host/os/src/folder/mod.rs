@@ -15,6 +15,7 @@ mod outstanding;
 mod pool;
 mod renaming;
 mod ring;
+pub(crate) mod separate;
 mod stored;
 mod syncs;
 
@@ -81,6 +82,16 @@ pub enum FolderError {
     Failed(PathBuf, io::Error),
 }
 
+/// For folders other than the data folder, whose callers name them.
+impl From<FolderError> for io::Error {
+    fn from(error: FolderError) -> Self {
+        match error {
+            FolderError::InUse(_) => Self::other("it is in use, or has operations that never ended"),
+            FolderError::Failed(_, error) => error,
+        }
+    }
+}
+
 /// A folder that stays locked until it, its files and their operations are all gone.
 pub struct DataFolder {
     directory: Arc<Directory>,
@@ -134,6 +145,18 @@ impl DataFolder {
         polling: Polling,
     ) -> Result<Rc<Self>, FolderError> {
         Ok(Self::start(rt, Locked::take(path.as_ref())?, engine, polling, true))
+    }
+
+    /// The folder in `directory` for the anchors of the data folder at this path, so that a drill at another can't write
+    /// them. One that is inside `directory` goes by the rest of its path, so that both can move together.
+    pub fn open_anchor(rt: Rt, directory: &Path, data: &Path) -> io::Result<Rc<Self>> {
+        let [directory, data] = [std::path::absolute(directory)?, std::path::absolute(data)?];
+        let data = PathBuf::from_iter(data.strip_prefix(&directory).unwrap_or(&data).components());
+        let hash = blake3::hash(data.as_os_str().as_encoded_bytes()).to_hex();
+        let name = data.file_name().unwrap_or_default().to_string_lossy();
+        let name = String::from_iter(name.chars().take(32));
+        let locked = Locked::take(&directory.join(format!("anchor-{name}-{}", &hash[..16])))?;
+        Ok(Self::start(rt, locked, Engine::Threads, Polling::default(), false))
     }
 
     fn start(rt: Rt, locked: Locked, engine: Engine, polling: Polling, has_keeper: bool) -> Rc<Self> {

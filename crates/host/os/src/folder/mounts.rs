@@ -10,7 +10,7 @@ use kelpie_env::{FileError, Folder, Local, Mounts, Rt};
 use kelpie_event_loop::Polling;
 
 use super::pool::Pool;
-use super::{DataFolder, Engine, FolderError, Locked, file_error};
+use super::{DataFolder, Engine, Locked, file_error};
 
 pub struct LocalMounts {
     pub rt: Rt,
@@ -37,10 +37,7 @@ impl Mounts for LocalMounts {
             if !create {
                 path.metadata()?;
             }
-            Locked::take(&path).map_err(|error| match error {
-                FolderError::InUse(_) => io::Error::other("it is in use, or has operations that never ended"),
-                FolderError::Failed(_, error) => error,
-            })
+            Ok(Locked::take(&path)?)
         });
         Box::pin(locked.map_ok(move |locked| DataFolder::start(rt, locked, engine, polling, false) as _))
     }

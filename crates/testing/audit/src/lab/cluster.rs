@@ -1,5 +1,6 @@
 //! The node processes of one trial.
 
+use std::collections::BTreeMap;
 use std::ffi::{OsStr, OsString};
 use std::fs::{self, File};
 use std::io::Write;
@@ -37,7 +38,7 @@ pub struct Cluster<'a> {
     pub binaries: Vec<PathBuf>,
     processes: Vec<Option<Child>>,
     /// Older releases lack some flags, and are run to show that a scenario can fail.
-    help: String,
+    helps: BTreeMap<PathBuf, String>,
     recorder: Arc<Recorder>,
 }
 
@@ -61,11 +62,14 @@ impl<'a> Cluster<'a> {
         let drives = (0..MACHINES)
             .map(|node| Drive::new(trial.drives().join(name(node)), trial.stores(node), in_memory));
         let processes = (0..MACHINES).map(|_| None).collect();
-        let help = Command::new(binary).args(["node", "--help"]).output().map_err(at(binary))?;
-        let help = String::from_utf8_lossy(&help.stdout).into_owned();
+        let mut helps = BTreeMap::new();
+        for binary in [binary].into_iter().chain(&trial.options.next) {
+            let help = Command::new(binary).args(["node", "--help"]).output().map_err(at(binary))?;
+            helps.insert(binary.clone(), String::from_utf8_lossy(&help.stdout).into_owned());
+        }
         let binaries = vec![binary.clone(); MACHINES];
         let mut cluster =
-            Cluster { trial, drives: drives.collect::<Result<_>>()?, binaries, processes, help, recorder };
+            Cluster { trial, drives: drives.collect::<Result<_>>()?, binaries, processes, helps, recorder };
         if trial.scenario.needs_devices() {
             cluster.drives.iter_mut().try_for_each(Drive::mount_devices)?;
         }
@@ -158,8 +162,9 @@ impl<'a> Cluster<'a> {
             .arg("--secret-file")
             .arg(self.trial.secret_file())
             .args(vhost)
-            .args(self.if_known("--run-dir", run_dir(node)))
-            .args(self.if_known("--scrub-period", SCRUB_PERIOD))
+            .args(self.if_known(node, "--run-dir", run_dir(node)))
+            .args(self.if_known(node, "--anchor", drive.anchor()))
+            .args(self.if_known(node, "--scrub-period", SCRUB_PERIOD))
             .args(extra)
             .envs(self.trial.mode.environment().iter().copied())
             .stdin(Stdio::null())
@@ -171,8 +176,12 @@ impl<'a> Cluster<'a> {
         child.map_err(|source| Error::Spawn { program: "nsenter".into(), source })
     }
 
-    fn if_known(&self, flag: &str, value: impl Into<OsString>) -> Vec<OsString> {
-        if self.help.contains(flag) { vec![flag.into(), value.into()] } else { Vec::new() }
+    fn if_known(&self, node: usize, flag: &str, value: impl Into<OsString>) -> Vec<OsString> {
+        if self.helps[&self.binaries[node]].contains(flag) {
+            vec![flag.into(), value.into()]
+        } else {
+            Vec::new()
+        }
     }
 
     pub fn signal(&self, nodes: &[usize], signal: Signal) {

@@ -15,12 +15,13 @@ use crate::error::{Result, at};
 
 /// A limit only: a tmpfs takes memory as it is used.
 const ROOMY: u64 = 16 << 30;
+const ANCHOR_DEVICE: &str = "system";
 
 pub struct Drive {
     root: PathBuf,
     /// How many `--drive` folders it has. They share its space.
     stores: usize,
-    /// One for each folder, `--data` first, if they have file systems of their own.
+    /// One for each folder, `--data` first and `--anchor` last, if they have file systems of their own.
     devices: Vec<Device>,
 }
 
@@ -43,12 +44,14 @@ impl Drive {
 
     /// Gives each folder a file system of its own. They must be empty.
     pub fn mount_devices(&mut self) -> Result<()> {
-        self.devices =
-            self.folders().iter().map(|folder| Device::mount(folder, ROOMY)).collect::<Result<_>>()?;
+        let anchor = self.root.join(ANCHOR_DEVICE);
+        empty(&anchor)?;
+        let folders = self.folders().into_iter().chain([anchor]);
+        self.devices = folders.map(|folder| Device::mount(&folder, ROOMY)).collect::<Result<_>>()?;
         Ok(())
     }
 
-    /// Device 0 has `--data`, and the rest have the `--drive` folders.
+    /// Device 0 has `--data`, and the next have the `--drive` folders.
     pub fn tell(&mut self, device: usize, command: &str) -> Result<()> {
         self.devices[device].tell(command)
     }
@@ -65,6 +68,24 @@ impl Drive {
     /// For `--data`.
     pub fn data(&self) -> PathBuf {
         if self.stores == 0 { self.whole() } else { self.whole().join("log") }
+    }
+
+    /// For `--anchor`. Around `--data`, so that a backup's is found under the same name.
+    pub fn anchor(&self) -> PathBuf {
+        if self.devices.is_empty() { self.root.clone() } else { self.root.join(ANCHOR_DEVICE) }
+    }
+
+    /// Its birthmark stays, so that the anchor shows no more than it would in an image of the whole host.
+    fn copy_anchor(&self, to: &Drive) -> Result<()> {
+        let folders = fs::read_dir(self.anchor()).map_err(at(&self.anchor()))?.flatten();
+        for folder in folders.filter(|it| it.file_name().to_string_lossy().starts_with("anchor-")) {
+            let copies = to.anchor().join(folder.file_name());
+            fs::create_dir_all(&copies).map_err(at(&copies))?;
+            for file in files(&folder.path()).iter().filter(|file| !file.ends_with("origin")) {
+                copy(file, &copies.join(file.file_name().expect("it was listed")))?;
+            }
+        }
+        Ok(())
     }
 
     /// For `--drive`.
@@ -93,10 +114,12 @@ impl Drive {
     pub fn back_up(&self) -> Result<()> {
         let backup = self.backup().whole();
         fs::create_dir_all(&backup).map_err(at(&backup))?;
+        self.copy_anchor(&self.backup())?;
         copy(&self.whole(), &backup)
     }
 
     /// In place, files keep their inodes, as when a VM or a filesystem is rolled back. That is harder to notice.
+    /// The anchor goes back with `--data`, as when a whole host does.
     pub fn restore(&self, folders: &[PathBuf], in_place: bool) -> Result<()> {
         let backup = |path: &Path| {
             self.backup().whole().join(path.strip_prefix(self.whole()).expect("it is this node's"))
@@ -110,6 +133,9 @@ impl Drive {
             } else {
                 replace(&backup(folder), folder)?;
             }
+        }
+        if folders.contains(&self.data()) {
+            self.backup().copy_anchor(self)?;
         }
         self.forget_backup()
     }

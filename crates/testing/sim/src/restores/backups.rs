@@ -12,8 +12,10 @@ use crate::Cluster;
 pub enum Method {
     /// The files are born anew, which a node can notice.
     Files,
-    /// A snapshot of the volume leaves no sign.
+    /// A snapshot of the volume leaves no sign, if the anchor goes back too, as it does with both of these.
     Volume,
+    /// The anchor stays.
+    VolumeAlone,
 }
 
 /// One host's data directory, and then its drives, at one moment.
@@ -65,6 +67,7 @@ impl HostCopy {
                 _ if only.is_some_and(|only| only != index) => {}
                 Method::Files => drive.restore_files(image),
                 Method::Volume => drive.restore(image),
+                Method::VolumeAlone => drive.restore_volume(image),
             }
         }
     }

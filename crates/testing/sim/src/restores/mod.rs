@@ -448,6 +448,7 @@ impl Site {
         let cluster = self.cluster.clone();
         let random = cluster.random();
         let (undone, method) = (random.pick(&self.undone), *random.pick(&METHODS));
+        let method = if random.chance(0.25) { Method::VolumeAlone } else { method };
         let volumes = 1 + cluster.layout.drives as u64;
         let only = (volumes > 1 && random.chance(0.6)).then(|| random.below(volumes) as usize);
         let copy = &undone.hosts[node];

@@ -29,6 +29,8 @@ pub struct Work {
     pub faults: u64,
     /// Folders that went back to a copy with no way to tell.
     pub unaware_rollbacks: u64,
+    /// Folders that went back without their anchors.
+    pub anchored_rollbacks: u64,
     /// Times that the operator had to give up nodes that were gone for good.
     pub removals: u64,
     pub resumes: u64,

@@ -116,7 +116,7 @@ fn a_store_or_logs_say_whose_they_are_when_the_folders_label_is_lost() {
 pub fn copy_in(drive: &Drive, folder: &DriveImage, prefix: &str) {
     let mut kept = contents(drive);
     kept.retain(|(name, _)| !name.starts_with(prefix));
-    drive.restore(folder);
+    drive.restore_volume(folder);
     drive.files().iter().filter(|name| !name.starts_with(prefix)).for_each(|name| drive.remove_file(name));
     kept.into_iter().for_each(|(name, bytes)| drive.write_file(&name, bytes.unwrap().into()));
 }
@@ -142,7 +142,9 @@ fn expect_copied_files_refused(prefix: &str) {
         assert!(contents(&drive) == before, "the folder was changed");
 
         // Nor does a start get further whose reads are bad just as it looks at the labels.
-        for attempt in 0..40 {
+        // One that has missed them saves its record, and at least one must get that far.
+        let record = drive.read_file("member-a");
+        for attempt in (0..400).take_while(|&it| it < 40 || drive.read_file("member-a") == record) {
             copy_in(&drive, folder, prefix);
             drive.fail_reads(0.3);
             cluster.start(2);

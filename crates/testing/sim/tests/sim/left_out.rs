@@ -19,6 +19,8 @@ struct Plan {
     is_voter: bool,
     /// The restored hosts reboot while they wait for it, and so no longer look like copies.
     do_others_reboot: bool,
+    /// Between the undone writes and the restore.
+    last_wait: std::time::Duration,
     stop: fn(&Machine),
     put_back: fn(&Drive, &DriveImage),
 }
@@ -28,6 +30,7 @@ const IN_THE_LOG: Plan = Plan {
     has_snapshot: false,
     is_voter: false,
     do_others_reboot: false,
+    last_wait: secs(0),
     stop: Machine::power_cut,
     put_back: Drive::restore_files,
 };
@@ -35,7 +38,7 @@ const WRITTEN_BACK: Plan = Plan { is_written_back: true, ..IN_THE_LOG };
 
 struct LeftOut {
     node: usize,
-    backup: DriveImage,
+    backups: Vec<DriveImage>,
 }
 
 /// Creates the disk, and has it written back. Gives one of its keepers.
@@ -73,6 +76,7 @@ impl LeftOut {
         if plan.is_written_back {
             cluster.sleep(8 * QUIET).await;
         }
+        cluster.sleep(plan.last_wait).await;
         let others = || cluster.nodes().filter(|&it| it != node);
         (plan.stop)(&cluster.machine(node));
         others().for_each(|it| cluster.machine(it).power_cut());
@@ -86,7 +90,7 @@ impl LeftOut {
             others().for_each(|it| cluster.start(it));
             cluster.sleep(secs(30)).await;
         }
-        Self { node, backup: backups[node].clone() }
+        Self { node, backups }
     }
 
     async fn start(&self, cluster: &Cluster) {
@@ -96,7 +100,7 @@ impl LeftOut {
 
     fn restore(&self, cluster: &Cluster) {
         cluster.machine(self.node).power_cut();
-        cluster.machine(self.node).drive().restore_files(&self.backup);
+        cluster.machine(self.node).drive().restore_files(&self.backups[self.node]);
     }
 
     async fn expect_a_fork(&self, cluster: &Cluster) {
@@ -251,7 +255,60 @@ fn a_later_checkpoint_that_changes_no_data_forks_no_disk_that_had_lost_some() {
     });
 }
 
+const BESIDE_ANCHORS: Plan =
+    Plan { last_wait: std::time::Duration::from_millis(1100), put_back: Drive::restore_volume, ..IN_THE_LOG };
+
+/// The disk waits for a salvage, and that for a choice.
+#[test]
+fn a_later_folder_brings_nothing_back_beside_hosts_whose_anchors_stayed() {
+    for stop in [Machine::power_cut, Machine::kill] {
+        for is_written_back in [false, true] {
+            after_forks(1, Plan { stop, is_written_back, ..BESIDE_ANCHORS }, async |cluster, left_out| {
+                keep(cluster, cluster.nodes().filter(|&it| it != left_out.node)).await;
+                expect_whole(cluster, OLDER).await;
+            });
+        }
+    }
+}
+
+/// One node runs on while the other hosts' volumes go back, and the operator keeps their side. Gives the backups.
+async fn restore_around_a_running_node(cluster: &Cluster) -> Vec<DriveImage> {
+    let left_out = LeftOut::of_a_restore(cluster, Plan { stop: |_| {}, ..BESIDE_ANCHORS }).await;
+    left_out.expect_a_fork(cluster).await;
+    keep(cluster, cluster.nodes().filter(|&it| it != left_out.node)).await;
+    cluster.sleep(RECOVERY).await;
+    left_out.backups
+}
+
+#[test]
+fn a_node_that_never_stopped_brings_nothing_back_and_a_second_restore_is_whole() {
+    Cluster::simulate(0, Layout::of(7), async |cluster| {
+        let backups = restore_around_a_running_node(&cluster).await;
+        let guest = open(&cluster, "disk").await;
+        for slot in 0..SLOTS {
+            let read = guest.read(slot * SLOT, BLOCK).await;
+            assert!(read.is_err() || read == Ok(block(OLDER)), "undone writes are back");
+        }
+        cluster.nodes().for_each(|it| cluster.machine(it).power_cut());
+        cluster.nodes().for_each(|it| cluster.machine(it).drive().restore_volume(&backups[it]));
+        cluster.nodes().for_each(|it| cluster.start(it));
+        confirm_if_asked(&cluster).await;
+        administer(&cluster, ClusterCommand::AcceptLoss { lost: Vec::new() }).await;
+        expect_whole(&cluster, OLDER).await;
+    });
+}
+
 // Known issue: bug 1728.
+#[test]
+#[should_panic(expected = "data is lost or out of reach")]
+fn a_node_that_never_stopped_overwrites_no_restored_block() {
+    Cluster::simulate(0, Layout::of(7), async |cluster| {
+        restore_around_a_running_node(&cluster).await;
+        expect_whole(&cluster, OLDER).await;
+    });
+}
+
+// Known issue: bug 3000.
 #[test]
 #[should_panic(expected = "undone writes are back")]
 fn a_later_folder_brings_back_no_write_that_snapshots_of_volumes_undid() {

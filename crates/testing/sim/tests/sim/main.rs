@@ -1,6 +1,7 @@
 //! Whole clusters in the fake world: scripted scenarios, and a sample of seeds. Times are virtual.
 
 mod advice;
+mod anchors;
 mod balance;
 mod bounds;
 mod branches;

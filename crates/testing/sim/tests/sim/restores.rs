@@ -146,6 +146,10 @@ fn a_host_may_go_back_again_to_the_backup_that_its_cluster_was_restored_to() {
 /// Ten hosts are backed up, the voters an epoch before the rest, and all are restored. The voters are confirmed before
 /// the rest have started. Gives the backups, and the reasons of the nodes that then stop.
 async fn confirm_before_all_have_started(cluster: &Cluster) -> (Vec<DriveImage>, Vec<String>) {
+    confirm_early(cluster, Drive::restore_files).await
+}
+
+async fn confirm_early(cluster: &Cluster, how: Restore) -> (Vec<DriveImage>, Vec<String>) {
     drop(create(cluster, "disk", 0).await);
     save(cluster, MONDAY).await;
     let names = cluster.server(0).status().await.expect("the node runs").voters;
@@ -158,11 +162,11 @@ async fn confirm_before_all_have_started(cluster: &Cluster) -> (Vec<DriveImage>,
     rest.iter().for_each(|&node| backups[node] = cluster.machine(node).drive().copy());
     cluster.nodes().for_each(|node| cluster.machine(node).power_cut());
 
-    voters.iter().for_each(|&node| restore(cluster, node, Drive::restore_files, &backups));
+    voters.iter().for_each(|&node| restore(cluster, node, how, &backups));
     cluster.sleep(secs(10)).await;
     assert!(cluster.server(voters[0]).is_confirmation_advised().await);
     assert_eq!(cluster.server(voters[0]).administer(ClusterCommand::ConfirmVoter).await, Some(Ok(())));
-    rest.iter().for_each(|&node| restore(cluster, node, Drive::restore_files, &backups));
+    rest.iter().for_each(|&node| restore(cluster, node, how, &backups));
     cluster.sleep(secs(30)).await;
     (backups, rest.iter().filter_map(|&node| cluster.member(node).exit_reason()).collect())
 }
@@ -203,6 +207,16 @@ fn hosts_that_an_early_confirmation_has_locked_out_rejoin_with_their_copies_once
         assert!(refused.iter().all(|&node| cluster.try_server(node).is_some()), "they have rejoined");
         expect_slots(&open(&cluster, "disk").await, SLOTS, MONDAY).await;
         expect_slots(&open(&cluster, "since").await, SLOTS, WEDNESDAY).await;
+    });
+}
+
+/// Bug 703 takes hosts that go back whole.
+#[test]
+fn hosts_whose_anchors_stayed_may_start_after_the_confirmation() {
+    Cluster::simulate(1, Layout::of(10), async |cluster| {
+        let (_, reasons) =
+            confirm_early(&cluster, |drive, image| drive.restore_files(&image.volume_alone())).await;
+        assert!(reasons.is_empty(), "restored hosts are locked out: {reasons:?}");
     });
 }
 

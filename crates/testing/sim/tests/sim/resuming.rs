@@ -514,7 +514,29 @@ fn four_of_five_go_on_and_bear_a_rollback_that_left_no_sign() {
     }
 }
 
-// Known issue: bug 2490.
+/// Bug 2490.
+#[test]
+fn a_resume_counts_on_no_volume_that_has_gone_back() {
+    for trust_drives in [false, true] {
+        Cluster::simulate(0, Layout { trust_drives, ..Layout::of(5) }, async |cluster| {
+            write_slots(&create(&cluster, "disk", 1).await, SLOTS, 1).await;
+            cluster.sleep(QUIET).await;
+            let before = [0, 2].map(|node| (node, cluster.machine(node).drive().copy()));
+            (3..5).for_each(|node| cluster.machine(node).kill());
+            write_slots(&open(&cluster, "disk").await, SLOTS, 2).await;
+            cluster.sleep(secs(2)).await;
+            cut_power(&cluster);
+            before.iter().for_each(|(node, image)| cluster.machine(*node).drive().restore_volume(image));
+            start(&cluster, &[0, 2, 3, 4]).await;
+            assert!(matches!(resume_without_margin(&cluster, 3).await, Err(Error::Refused(_))));
+            expect_no_service(&cluster, 3).await;
+            start(&cluster, &[1]).await;
+            expect_health(&cluster, 2).await;
+        });
+    }
+}
+
+// Known issue: bug 3001.
 #[test]
 #[should_panic(expected = "a resume undid a saved write")]
 fn a_resume_bears_two_rollbacks_that_left_no_sign() {

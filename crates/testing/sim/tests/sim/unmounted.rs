@@ -59,7 +59,7 @@ fn blocks_on(cluster: &Cluster, node: usize, number: u64) -> u64 {
     count
 }
 
-/// Gives three of the disk's keepers that aren't all voters, and the other two.
+/// Gives three of the disk's keepers, of which one at most is a voter, and the other two.
 async fn create_and_split_keepers(cluster: &Cluster) -> (Vec<usize>, Vec<usize>) {
     let voters = cluster.server(0).status().await.unwrap().voters;
     let is_voter = |node: &usize| voters.contains(&cluster.member(*node).name);
@@ -68,10 +68,10 @@ async fn create_and_split_keepers(cluster: &Cluster) -> (Vec<usize>, Vec<usize>)
         let mut three = locate(cluster, "disk").await.0;
         three.sort_by_key(is_voter);
         let survivors = three.split_off(3);
-        if !three.iter().all(is_voter) {
+        if !is_voter(&three[1]) {
             return (three, survivors);
         }
-        // Agreement would stop them. Another id has other keepers.
+        // Agreement would stop them, or with two wait for an operator. Another id has other keepers.
         execute(cluster, "disk", DiskCommand::Delete { with_snapshots: false }).await;
     }
 }

@@ -208,7 +208,7 @@ impl Node {
                 || holder.damaged + holder.seen_damaged + holder.beyond_repair > 0
                 || holder.has_unread_copies
                 || self.is_unreported(ruined_copies),
-            is_on_copy: self.membership.is_on_copy(),
+            is_on_copy: self.membership.is_on_copy() || self.membership.lacks_evidence(),
             is_unproven_voter: self.membership.is_unproven_voter(),
             life,
         }

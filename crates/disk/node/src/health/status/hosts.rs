@@ -3,10 +3,11 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use kelpie_epoch::{Member, State};
+use kelpie_membership::{NO_EVIDENCE, describe_missing_evidence};
 use kelpie_node_api::Advice;
 
-use super::RollCall;
 use super::problems::SENTENCES_MAX;
+use super::{RollCall, list_some};
 use crate::Node;
 
 impl Node {
@@ -26,7 +27,8 @@ impl Node {
             )
         });
         let refusal = self.membership.recent_refusal().map(|wrong| wrong.to_string());
-        fullness.into_iter().chain(naming).chain(self.membership.host_warning()).chain(refusal).collect()
+        let anchor = self.membership.is_anchor_no_evidence().then(|| NO_EVIDENCE.into());
+        [fullness, naming, self.membership.host_warning(), refusal, anchor].into_iter().flatten().collect()
     }
 }
 
@@ -55,11 +57,16 @@ impl RollCall<'_> {
     pub fn host_warnings(&self) -> Vec<String> {
         // Many may have refused the same node.
         let mut said = BTreeSet::new();
+        let lacking =
+            self.answered().filter(|(_, report)| report.warnings.iter().any(|it| it == NO_EVIDENCE));
+        let anchors =
+            list_some(lacking.map(|(member, _)| &member.name)).map(|it| describe_missing_evidence(&it));
         self.answers()
             .flat_map(|report| &report.warnings)
-            .filter(|&it| said.insert(it))
+            .filter(|&it| it != NO_EVIDENCE && said.insert(it))
             .take(SENTENCES_MAX)
             .cloned()
+            .chain(anchors)
             .collect()
     }
 }

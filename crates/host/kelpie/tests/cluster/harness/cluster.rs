@@ -111,6 +111,7 @@ impl Cluster {
         let (node, mut flags) = (self.nodes.len(), self.flags.clone());
         let name = format!("n{node}");
         flags.insert("data", self.path(&name).display().to_string());
+        flags.insert("anchor", self.path(&format!("{name}.anchor")).display().to_string());
         flags.insert("run-dir", self.run_dirs.path().join(&name).display().to_string());
         flags.extend([("name", name.clone()), ("host", name)]);
         self.nodes.push(Node {
@@ -165,6 +166,16 @@ impl Cluster {
 
     pub fn data(&self, node: usize) -> PathBuf {
         self.flag(node, "data").into()
+    }
+
+    /// With [`restore_anchor`](Self::restore_anchor), it makes a rollback that of a whole host.
+    pub fn back_up_anchor(&self, node: usize) {
+        // The birthmark stays out, or the anchor would show that it is a copy.
+        self.shell(&format!("cp -aT n{node}.anchor n{node}.anchor.old && rm -f n{node}.anchor.old/*/origin"));
+    }
+
+    pub fn restore_anchor(&self, node: usize) {
+        self.shell(&format!("cp -aT n{node}.anchor.old n{node}.anchor"));
     }
 
     /// The node's files whose names begin with `prefix`.

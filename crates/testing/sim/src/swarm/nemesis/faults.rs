@@ -11,6 +11,7 @@ use crate::swarm::RECOVERY;
 use crate::swarm::timing::churn;
 
 const NODES_MAX: usize = 11;
+const ANCHOR_HANG_MAX: Duration = Duration::from_secs(4);
 /// In parts per million: a thousandth of the true rate, a third, three times, and twenty times.
 const WRONG_DRIFTS: [i64; 4] = [-999_000, -667_000, 2_000_000, 19_000_000];
 
@@ -34,7 +35,7 @@ pub enum Fault {
     Destroy,
     /// One folder goes back to a copy. Unless its host is rebooted too, it can tell, by its files as well.
     OlderCopy,
-    /// The same, always with a reboot, and so with no sign at all.
+    /// The same, always with a reboot, and so with no sign at all. In both the anchor goes back too.
     OlderVolume,
     Rot,
     Join,
@@ -54,6 +55,10 @@ pub enum Fault {
     /// Its heartbeats get through, but not its calls, or not the large ones.
     Filtered,
     FrozenDrive,
+    /// A reboot on a snapshot of the volumes alone, which the anchor may give away.
+    OlderThanAnchor,
+    /// Its anchor's drive hangs for some seconds.
+    AilingAnchor,
 }
 
 impl Nemesis {
@@ -110,6 +115,8 @@ impl Nemesis {
             Fault::FullDrives => self.fill_drives(),
             Fault::Filtered => machine.set_filter(Some(*cluster.random().pick(&Filter::ALL))),
             Fault::FrozenDrive => self.any_drive(index).freeze(),
+            Fault::OlderThanAnchor => self.roll_back_volumes(index),
+            Fault::AilingAnchor => self.hang_anchor(index),
         }
     }
 
@@ -167,6 +174,28 @@ impl Nemesis {
             machine.kill();
         }
         self.restore_drives(index, backup, if reboots { Drive::restore } else { Drive::restore_files });
+        self.start_on_backup(index);
+    }
+
+    fn roll_back_volumes(&mut self, index: usize) {
+        let Some(backup) = self.backups.get(&index).filter(|_| self.budget.try_harm(index)) else { return };
+        tracing::info!("n{index} is rolled back, but for its anchor");
+        self.cluster.machine(index).reboot();
+        self.stage.work.borrow_mut().anchored_rollbacks += 1;
+        self.restore_drives(index, backup, Drive::restore_volume);
+        self.start_on_backup(index);
+    }
+
+    fn hang_anchor(&self, index: usize) {
+        let (cluster, anchor) = (self.cluster.clone(), self.cluster.machine(index).anchor());
+        anchor.freeze();
+        self.cluster.rt().spawn(async move {
+            cluster.sleep(cluster.random().duration(&(Duration::ZERO..=ANCHOR_HANG_MAX))).await;
+            anchor.mend();
+        });
+    }
+
+    fn start_on_backup(&mut self, index: usize) {
         // The copy may be of an empty folder, and then the node's old identity is replaced.
         if self.cluster.machine(index).drive().files().is_empty() {
             self.old_folders.forget_backup(index);

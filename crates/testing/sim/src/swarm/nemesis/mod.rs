@@ -112,9 +112,11 @@ impl Nemesis {
                 self.until_healthy().await;
                 self.begin_calm();
                 // Losses and power cuts in the very instant are a check of their own, which this one would delay.
-                use Fault::{Blackout, Destroy, OlderCopy, OlderVolume, PowerCut, Rot};
-                let is_a_loss =
-                    matches!(first_fault, Destroy | OlderCopy | OlderVolume | Rot | PowerCut | Blackout);
+                use Fault::{Blackout, Destroy, OlderCopy, OlderThanAnchor, OlderVolume, PowerCut, Rot};
+                let is_a_loss = matches!(
+                    first_fault,
+                    Destroy | OlderCopy | OlderVolume | OlderThanAnchor | Rot | PowerCut | Blackout
+                );
                 if !is_a_loss && plan.drive_faults.is_empty() {
                     self.check_copies().await;
                 }

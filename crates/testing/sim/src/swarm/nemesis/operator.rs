@@ -30,9 +30,9 @@ impl Disturbed {
         use Fault::*;
         match fault {
             // The budget knows whom these struck.
-            Destroy | OlderCopy | OlderVolume | Rot | Join | Drain => {}
+            Destroy | OlderCopy | OlderVolume | OlderThanAnchor | Rot | Join | Drain => {}
             Kill | Restart | Terminate | Pause | StoppedClock | NewAddress | Isolate | Flap | SlowLink
-            | SlowDrive | FailingDrive | Filtered | FrozenDrive => drop(self.0.insert(index)),
+            | SlowDrive | FailingDrive | Filtered | FrozenDrive | AilingAnchor => drop(self.0.insert(index)),
             // These may strike any nodes. A voter whose clock races can also put others out.
             Churn | PowerCut | Blackout | WrongClock | Split | OneWay | Bridge | Storm | BadReads
             | FullDrives => self.0.extend(cluster.nodes()),

@@ -1,5 +1,6 @@
 //! Every piece of advice that a status can give is followed, as it is printed, until health is `ok`. Then the disk is read.
 
+mod anchors;
 mod data;
 mod false_alarms;
 mod histories;
@@ -56,6 +57,8 @@ followed! {
     histories::ending_a_held_removal: EndHeldRemoval,
     histories::keeping_one_of_two_histories: KeepHistory,
     histories::stopping_hosts_that_were_given_up: YieldOrConfirm StopWrongSide,
+    anchors::setting_the_anchor: SetAnchor,
+    anchors::mending_an_anchor: MendAnchor,
     data::seeing_to_a_lost_block: SeeToLostData CheckDamage,
     data::seeing_to_hosts_that_went_out_with_the_last_copies: BringBackLastCopies,
     data::repairing_damage: RepairDamage,

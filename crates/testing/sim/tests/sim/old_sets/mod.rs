@@ -9,7 +9,7 @@ use kelpie_sim_env::{Drive, DriveImage};
 
 use crate::rig::*;
 
-/// By a snapshot of the volume, which leaves no sign, or by copying files.
+/// By a snapshot of the whole host, which leaves no sign, or of its volume alone, or by copying files.
 type Restore = fn(&Drive, &DriveImage);
 
 fn layout(nodes: usize, hosts: usize) -> Layout {
@@ -293,7 +293,13 @@ fn after_a_power_cut_a_disk_needs_its_keepers_and_any_three_voters() {
     });
 }
 
-// Known issue: bug 127.
+/// Bug 127.
+#[test]
+fn keepers_that_were_once_the_voters_do_not_serve_it_from_old_volumes() {
+    start_the_first_keepers_alone(Drive::restore_volume, 5);
+}
+
+// Known issue: bug 3000.
 #[test]
 #[should_panic(expected = "the first keepers served the disk as of their backups")]
 fn keepers_that_were_once_the_voters_do_not_serve_a_log_that_has_left_them() {
@@ -431,6 +437,11 @@ fn a_cluster_whose_folders_were_all_copied_serves_on_the_operators_word() {
 /// the other two are restored from backups and the sleepers are switched on, while the three newcomers are late.
 /// So the epoch of those that run lacks every node that knows better.
 async fn go_back_to_before_the_cluster_grew(cluster: &Cluster, how: Restore) {
+    start_on_folders_from_before_the_cluster_grew(cluster, how).await;
+    expect_wait(cluster, &[2], 0).await;
+}
+
+async fn start_on_folders_from_before_the_cluster_grew(cluster: &Cluster, how: Restore) {
     begin(cluster).await;
     let backups = [0, 1].map(|index| cluster.machine(index).drive().copy());
     [3, 4].into_iter().for_each(|index| cluster.machine(index).power_cut());
@@ -446,7 +457,6 @@ async fn go_back_to_before_the_cluster_grew(cluster: &Cluster, how: Restore) {
     cluster.nodes().for_each(|index| cluster.machine(index).power_cut());
     backups.iter().enumerate().for_each(|(index, backup)| restore_by(how, cluster, index, backup));
     [3, 4].into_iter().for_each(|index| cluster.start(index));
-    expect_wait(cluster, &[2], 0).await;
 }
 
 #[test]
@@ -495,7 +505,26 @@ fn a_voter_that_is_gone_can_be_removed_beside_copies_that_are_up_to_date() {
     }
 }
 
-// Known issue: bug 130.
+/// Bug 130.
+#[test]
+fn two_old_volumes_remember_that_a_node_was_removed_long_ago() {
+    Cluster::simulate(1, layout(5, 5), async |cluster| {
+        start_on_folders_from_before_the_cluster_grew(&cluster, Drive::restore_volume).await;
+        cluster.sleep(secs(30)).await;
+        for asked in [0, 3] {
+            let remove = ClusterCommand::Remove { nodes: names(&cluster, &[2]), yes: false };
+            _ = cluster.server(asked).administer(remove).await;
+            if let Ok(guest) = cluster.server(asked).open("disk").await {
+                assert_eq!(read_number(&guest, SLOT).await, 2, "the old cluster is back");
+            }
+        }
+        (5..8).for_each(|index| cluster.start(index));
+        cluster.sleep(secs(10)).await;
+        expect_both_writes(&cluster).await;
+    });
+}
+
+// Known issue: bug 3000.
 #[test]
 #[should_panic(expected = "removing a node a second time brought the old cluster back")]
 fn a_node_that_was_removed_long_ago_is_not_given_up_again_on_an_old_epoch() {
