@@ -4,7 +4,7 @@ Status: partly fixed.
 
 Harm: data.
 
-Known issue: A guest's old memory that is restored by hand, where no server can see it, runs over newer or different data: by a QEMU with no hook if it uses NBD, or was suspended and is `--machine other` or has a disk at a new path; by a guest that wakes from hibernation; or under libvirt on a false `unchanged`. So does a PC that a relay of 0.3.0 saved while it was suspended, if that took it for no PC or its disk is exchanged by hand. Use libvirt's hook and vhost-user, or discard saved memory before anything else uses its disk.
+Known issue: A guest's old memory that is restored by hand, where no server can see it, runs over newer or different data. With no hook, that is any NBD guest, and a suspended one that is `--machine other` or has a disk at a new path. Under libvirt too, it is a guest that wakes from hibernation, one with a false `unchanged`, and some PCs that a relay of 0.3.0 saved while they were suspended. Use libvirt's hook and vhost-user, or discard saved memory before anything else uses its disk.
 
 ## How it showed
 

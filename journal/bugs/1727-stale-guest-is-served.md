@@ -20,7 +20,7 @@ A relay now checks every guest that it has served. And while a process that the 
 
 **The resumed source** can't be told apart in the node. Take two runs. In one the source's guest flushes, writes, and then moves. In the other it moves, which QEMU marks only by a flush, and the source is resumed, writes and flushes. Each node gets the same requests in the same order, and the destination's next write must be served in the first and refused in the second.
 Refusing a destination that has read what its source then writes would refuse sound migrations, since its QEMU reads the disk as it starts.
-So since 0.4.0 such a guest gets no second part [without `--managed`](../restores-and-second-parts.md), the caller's word that it ends the source. A false word is listed as [bug 1801](1801-storage-copied-onto-itself.md).
+So since 0.4.0 such a guest gets no second part [without `--managed`](../restores-and-second-parts.md), the caller's word that it ends the source. A false word is [bug 3001](3001-an-operators-word-is-false.md).
 
 **The tool** came in by a name that `attach` printed although the VM used a socket. Since 0.4.0 a part has a socket or a name. The one that is printed for a socket opens nowhere else, and a part whose name is known gets no socket.
 
@@ -36,5 +36,5 @@ Ending NBD over TCP for VMs, and NBD sockets at nodes in containers, would close
 
 ## Tests
 
-`a_guest_that_booted_here_is_refused_once_a_tool_has_written_its_disk`, `an_idle_qemu_keeps_its_disk_and_its_snapshot_after_its_nodes_restart`, `a_part_has_a_socket_or_a_name_and_not_both` and `a_second_part_needs_a_stamp_or_the_callers_word` fail without their fixes.
+`a_guest_that_booted_here_is_refused_once_a_tool_has_written_its_disk`, `an_idle_qemu_keeps_its_disk_and_its_snapshot_after_its_nodes_restart` and `a_part_has_a_socket_or_a_name_and_not_both` fail without their fixes. `a_second_part_needs_a_stamp_or_the_callers_word` checks the word, and `an_nbd_destination_is_refused_once_its_source_has_run_on_and_written` gives a false one.
 `a_vm_with_no_socket_is_refused_once_a_tool_has_written_by_its_name` is expected to fail.

@@ -1,10 +1,6 @@
 # Bug 1801: `virsh migrate --copy-storage-all` undoes answered writes, and the running VM loses its disk
 
-Status: partly fixed.
-
-Harm: data.
-
-Known issue: `disk migrate --managed` is the word that the source is ended before it can run again, and that no storage is copied. If it is false, an NBD guest's answered writes can be undone.
+Status: fixed.
 
 ## How it showed
 
@@ -22,8 +18,8 @@ An alias that the operator chose, or that a SCSI guest sees as the disk's id, mu
 The usual error is QEMU's own, which names no cause.
 
 With no libvirt there is no hook, and no node can tell. A mirror's write comes by the destination's QEMU, on the connection that the guest will use. A guest that has flushed, moved and written those older bytes itself sends the same requests in the same order, and must be served.
-So since 0.4.0 `disk migrate` gives no second part over NBD [without `--managed`](../restores-and-second-parts.md), which is the caller's word that it copies no storage.
+So since 0.4.0 `disk migrate` gives no second part over NBD [without `--managed`](../restores-and-second-parts.md), which is the caller's word that it copies no storage. A false word is [bug 3001](3001-an-operators-word-is-false.md).
 
 ## Tests
 
-`a_copy_of_storage_never_writes_to_a_kelpie_disk` fails without the hook's fix, and `a_second_part_needs_a_stamp_or_the_callers_word` without the node's. `a_copy_of_a_disk_onto_itself_undoes_no_write` gives a false word, and is expected to fail.
+`a_copy_of_storage_never_writes_to_a_kelpie_disk` fails without the hook's fix. `a_second_part_needs_a_stamp_or_the_callers_word` checks the node's. `a_copy_of_a_disk_onto_itself_undoes_no_write` gives a false word, and is expected to fail.

@@ -451,7 +451,7 @@ Each bug that isn't fixed is among the [known issues](../../README.md#known-issu
 | [1783](1783-ova-manifest-ignored.md) | an OVA that fails its manifest's checksum is imported | fixed |
 | [1784](1784-stuck-log-hangs-guests.md) | a log that wasn't read stopped the node and its guests | fixed |
 | [1785](1785-ipv6-join-blames-the-network.md) | with the packaged `listen` and IPv6 addresses in `join`, a node blamed the network | fixed |
-| [1801](1801-storage-copied-onto-itself.md) | `virsh migrate --copy-storage-all` undoes answered writes, and the running VM loses its disk | **partly fixed** |
+| [1801](1801-storage-copied-onto-itself.md) | `virsh migrate --copy-storage-all` undoes answered writes, and the running VM loses its disk | fixed |
 | [1802](1802-replaced-vm-migrates.md) | a replaced VM migrates, gets its disk back, and fences the rightful VM | fixed |
 | [1803](1803-migrates-onto-other-data.md) | after a rename, a VM migrates onto different data | fixed |
 | [1804](1804-second-start-taken-for-arrival.md) | a second start is taken for an arrival, and takes a running VM's disk | fixed |

@@ -275,7 +275,7 @@ fn connect_at_both_nodes() -> (Cluster, [Client; 2]) {
     (cluster, [source, destination])
 }
 
-// Known issue: bug 1801.
+// Known issue: bug 3001.
 #[test]
 #[should_panic(expected = "the copy has undone a write")]
 fn a_copy_of_a_disk_onto_itself_undoes_no_write() {
@@ -286,7 +286,7 @@ fn a_copy_of_a_disk_onto_itself_undoes_no_write() {
     assert!(destination.read(0, BLOCK).unwrap() == written, "the copy has undone a write");
 }
 
-// Known issue: bug 1801.
+// Known issue: bug 3001.
 #[test]
 #[should_panic(expected = "a guest with a stale cache was served")]
 fn an_nbd_destination_is_refused_once_its_source_has_run_on_and_written() {
