@@ -61,4 +61,6 @@ Two real libvirt hosts each had a node and a hook of either 0.3.0 (c533d1cd) or 
 | A part of 0.3.0 with a socket, opened by its name after its node's upgrade | Served |
 | `disk migrate --managed` at a node of 0.3.0 | Done |
 
+Under load and faults, the audit's scenarios `reservations` and `relays` passed once each, with 296,000 requests.
+
 **Misses.** Bug 1727 [keeps a remainder](bugs/1727-stale-guest-is-served.md#what-is-left-and-why): a tool that is given a VM's only name. No domain that isn't a PC was run under libvirt, and only the reading of its XML is tested.
