@@ -39,3 +39,78 @@ At 6fad4a4a CI took about 2,500 s, and the seeds ended last. The profile of 24 s
 The times are of seeds 0 to 11, with each seed's variants sharing one core. Without that, differences of 10% were noise.
 
 In both runs of CI, `cargo test --doc` spent 110 s building the workspace's libraries again. The cause is not known.
+
+## A third attempt
+
+At c533d1cd a fresh clone took 2,037 s, and 2,716 s in another run. The aim is now 20 minutes, which is 38,400 core-seconds. All figures here are CPU time on a machine with twice as many running threads as cores, as CI has.
+
+### Why a seed costs 17 times what it did
+
+Seeds 0 to 23 were run at d5b7f207, where 0.28 s was written down, and at c533d1cd. An event is a task, a timer or an operation of a drive.
+
+| For each seed | d5b7f207 | c533d1cd | Factor |
+|---|--:|--:|--:|
+| Virtual seconds | 107 | 106 | 1 |
+| Requests and commands | 1,870 | 3,600 | 1.9 |
+| Events | 223,000 | 734,000 | 3.3 |
+| CPU for each event | 2.0 µs | 2.7 µs | 1.35 |
+| The first run | 0.44 s | 1.96 s | 4.4 |
+| With its replays | 0.44 s | 3.6 s | 8.2 |
+
+So the factor is 8, and the rest of the 17 came from comparing figures of different machines and loads. No one function got slow. A seed has twice the work, nearly twice the events for each piece of it, and replays. Which parts of a node added the events wasn't counted. While traces are kept, only the last two factors can fall.
+
+### Seeds
+
+Seeds 0 to 15, with each seed's variants sharing one core. Every variant gave the same traces, and the summaries are those of c533d1cd.
+
+| Change | Before | After | Gain by itself | Kept |
+|---|--:|--:|--:|---|
+| One replay, which forks at each unchecked `ok` but the last | 50.0 s | 44.8 s | 10% | yes |
+| The balancer remembers its last shares | 50.0 s | 48.1 s | 4% | yes |
+| `MIMALLOC_PURGE_DELAY=-1`, on top of both | 42.9 s | 41.8 s | 3% | yes |
+| A fake file keeps the sum of its space, and a read isn't zeroed first | 48.1 s | 46.9 s | 3% | yes |
+| Thin link-time optimisation with one codegen unit | 48.1 s | 42.0 s | 13% | no |
+| No replay at all, as a bound on what forking in the first run could gain | 42.9 s | 30.7 s | 29% | no |
+
+The last three rows were timed on a busier machine or with other changes in place, so compare only within a row. Each is one run.
+
+- **The balancer's** is the only change to shipping code. Shares are a function of the nodes' names, weights, hosts and racks, and of who is out, and it counts again if any of those differs. It still yields as often, so no schedule changes. I expected 13%, which was all of placement. But a restart forgets the shares, and one fit counts up to 24 new ones.
+- **Link-time optimisation** needs a profile of its own, since the audit must have the build that ships. That build took 1,190 core-seconds, and 11 minutes at idle priority, mostly on two threads. By arithmetic it would gain about a minute, if seeds that start so late left no core idle.
+- **Forking in the first run** would keep every check of copies. It would lose the check that a seed runs the same way twice, which 70% of seeds make as far as their last unchecked `ok`.
+- **Profile-guided optimisation** wasn't tried: Rust's default installation has no `llvm-profdata`.
+- **The allocator** still has 9%, and over half of that is the one instruction after the load from its free list. The second attempt's cache didn't help, so nothing more was tried. Checksums and hashing have about 1%.
+
+A plain seed now takes 2.9 s under that load, which **misses the aim of 2 s**. The other kinds take 3.4 to 7.5 s, most of them by only two or three seeds. So the sweep's 6,528 take about 22,000 core-seconds, where the same seeds took about 27,000. The largest of five heavy seeds had 480 MB.
+
+### Builds and stages
+
+| Change | Gain |
+|---|---|
+| `debug = false` for macros and build scripts | It ends the second build of the tests (323 s) and that of the doc tests (110 s). Cargo gives `proc-macro2` debug information only if a chosen target links it too, and some tests do. So `--test sim` and `--doc` changed it, and all that uses a macro. Cargo's unit graph shows five crates that differ before, and none after. |
+| CI builds no line tables | Not measured |
+| The release build has only the three programs that are run, and the simulator comes first | Not measured |
+| The tests, the release and the fuzzers are built from the start, and the S3 server beside them | The fuzzers' build no longer comes after the audit. Not measured |
+| Scripts and models run at idle priority, beside the seeds | They held the 16 slots of the tests that go by real time, for some 4,000 s between them. Not measured |
+| All kinds of seed share one queue, with the longest kinds first | Not measured |
+
+The tests that go by real time still run 16 at once, with the devices, the audit and the fuzzers before or after them and never beside them. The fuzzers keep their priority, since an input has 120 s of real time. Clippy shares the tests' folder, where OpenSSL and the macros are built already, and comes last in its lane because it holds cargo's lock.
+
+The fuzzers' build takes 2,250 core-seconds, and about 1,400 at `opt-level = 1`. That was tried and taken back: three fuzzers then took 57 to 228 s for their runs in place of 25, with nothing left to run beside them.
+
+A sixteenth of the scripts took 187 s, with a profile as flat as a seed's. A higher `opt-level` for them was only thought about: it would lengthen the build that everything waits for.
+
+A second run skips no seeds. That would save only a repeat of the same binary, for one more thing that must be right.
+
+### Inputs that the source fixes
+
+The number of seeds went by the cores, and fuzzers and property tests drew their own. Now the sweep is a table in `kinds.rs`, and the others are seeded by a hash of the Rust source. So on two cores CI runs the same tests, for many hours.
+
+- Each fuzzer gets about a quarter more runs than it made in the old 20 s, and no corpus but the committed seeds.
+- A seed and a number of runs weren't enough: 11 of 13 fuzzers ended with other coverage the second time. Turning off address randomisation mended three. With `-use_cmp=0`, which stops libFuzzer from copying compared values into inputs, nine repeat, in short runs. For six that were compared, the code reached was within 2% either way. Hunts keep it on.
+- **`api`, `commands`, `peer_messages` and `vhost_setup` still don't repeat,** so their pass predicts CI's only roughly. Their coverage differs from run to run, and that steers the later inputs. TLS, threads and the order in which tokio wakes receivers are guesses at the cause.
+- `PROPTEST_RNG_SEED` overrides even a seed that a test fixes. NBD's schedules have one, so they now use the runner directly, and keep it.
+- The audit and the tests of real processes still depend on timing.
+
+### The whole
+
+By arithmetic, the stages add up to about 46,000 core-seconds, or 24 minutes, which **misses the aim of 20**.
