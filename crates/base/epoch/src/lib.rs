@@ -94,6 +94,13 @@ pub struct Member {
     pub damage_reports: u32,
 }
 
+impl Member {
+    /// Whether it has a share of the data. One that is down keeps its share, since it may soon be back.
+    pub fn takes_data(&self) -> bool {
+        self.state != State::Out && !self.draining
+    }
+}
+
 /// Stands for a stretch of time in which a node is not known to have lost any copy.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct StoreVersion {

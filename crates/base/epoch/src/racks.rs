@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use kelpie_types::{COPIES, KEEPERS, NodeId};
 
-use crate::{Epoch, State};
+use crate::Epoch;
 
 /// The worst that losing a rack would do.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -25,7 +25,7 @@ pub enum RackLoss {
 impl Epoch {
     fn hosts_by_rack(&self) -> BTreeMap<&str, BTreeSet<&str>> {
         let mut hosts: BTreeMap<&str, BTreeSet<&str>> = BTreeMap::new();
-        for member in self.members.iter().filter(|member| member.state != State::Out && !member.draining) {
+        for member in self.members.iter().filter(|member| member.takes_data()) {
             hosts.entry(&member.rack).or_default().insert(&member.host);
         }
         hosts

@@ -19,7 +19,7 @@ impl Epoch {
     /// A host in maintenance may go down at any moment, so it counts as absent. Any hosts may share a log, but for
     /// the limit on how many of its keepers are in one rack.
     pub fn check_stop(&self, host: &str) -> Result<(), StopRefusal> {
-        let placed = || self.members.iter().filter(|it| it.state != State::Out && !it.draining);
+        let placed = || self.members.iter().filter(|it| it.takes_data());
         let is_absent = |it: &&Member| it.host == host || it.state == State::Down || it.maintenance;
         let hosts_left = BTreeSet::from_iter(placed().filter(|it| !is_absent(it)).map(|it| &it.host)).len();
         let mut absent_by_rack: BTreeMap<&str, BTreeSet<&str>> = BTreeMap::new();

@@ -38,10 +38,6 @@ pub enum Objection {
     OldReleases { format: u32, names: Vec<String> },
 }
 
-fn takes_data(member: &Member) -> bool {
-    member.state != State::Out && !member.draining
-}
-
 impl<'a> Draft<'a> {
     pub fn new(base: &'a Ledger) -> Self {
         // No difference records a conversion, so a member on the last release may have this epoch in an older format.
@@ -151,12 +147,12 @@ impl<'a> Draft<'a> {
 
     /// Whether writes could still be saved with `node` down.
     pub fn can_spare(&self, node: NodeId) -> bool {
-        self.three_hosts_without(node, |member| member.state == State::Up && takes_data(member))
+        self.three_hosts_without(node, |member| member.state == State::Up && member.takes_data())
     }
 
     /// Whether there would be somewhere to keep three copies with `node` out.
     pub fn can_replace(&self, node: NodeId) -> bool {
-        self.three_hosts_without(node, takes_data)
+        self.three_hosts_without(node, Member::takes_data)
     }
 
     /// One that is down has stopped already.
@@ -184,12 +180,12 @@ impl<'a> Draft<'a> {
                 // Hosts that are down will do as homes for its copies, but not for the writes that it takes now.
                 let is_needed =
                     !self.can_replace(node) || (member.state == State::Up && !self.can_spare(node));
-                if on && takes_data(member) && is_needed {
+                if on && member.takes_data() && is_needed {
                     return Err(Objection::Needed { name: member.name.clone() });
                 }
                 // Its logs move off it first, so only the number of hosts matters.
-                let stays_up = |it: &Member| it.state == State::Up && takes_data(it) && !it.maintenance;
-                if on && takes_data(member) && !self.three_hosts_without(node, stays_up) {
+                let stays_up = |it: &Member| it.state == State::Up && it.takes_data() && !it.maintenance;
+                if on && member.takes_data() && !self.three_hosts_without(node, stays_up) {
                     self.check_stop(member)?;
                 }
                 self.edit(node, |member| member.draining = on);

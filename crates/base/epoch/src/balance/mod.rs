@@ -10,7 +10,7 @@ use kelpie_env::YieldBudget;
 use kelpie_types::{BLOCK_SIZE, BLOCKS_PER_OBJECT, Map, NodeId, Partition};
 
 use crate::placement::Layout;
-use crate::{Epoch, Member, State, View};
+use crate::{Epoch, Member, View};
 
 /// A node may be off its target by this much of its capacity, so any two are within twice that of each other.
 const TOLERANCE: f64 = 0.02;
@@ -110,7 +110,7 @@ impl Goal {
 }
 
 fn placed(epoch: &Epoch) -> Vec<&Member> {
-    epoch.members.iter().filter(|member| member.state != State::Out && !member.draining).collect()
+    epoch.members.iter().filter(|member| member.takes_data()).collect()
 }
 
 impl Balancer {

@@ -5,7 +5,6 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use kelpie_env::Instant;
-use kelpie_epoch::State;
 use kelpie_gateway::{ReservationOutcome, Settle};
 use kelpie_inode::{Application, Reservation, ReservationChange, Safeguards};
 use kelpie_membership::{Request, RequestError};
@@ -148,7 +147,7 @@ impl Node {
     ///
     /// A VM must be able to start while the voters can't agree, so a failure to reach them is no error.
     async fn was_removed_meanwhile(&self, node: &str, deadline: Instant) -> bool {
-        if self.peers.view().named(node).is_some_and(|it| it.draining || it.state == State::Out) {
+        if self.peers.view().named(node).is_some_and(|it| !it.takes_data()) {
             let order = || self.membership.request(Request::Remove { nodes: Vec::new() });
             let supersede = async { while order().await == Err(RequestError::Superseded) {} };
             let _ = self.rt().deadline(deadline, supersede).await;

@@ -10,10 +10,6 @@ use crate::Node;
 /// So many partitions tell a node's share of the data well enough, wherever that share is large enough to matter.
 const SAMPLE: u32 = 4096;
 
-fn takes_data(member: &Member) -> bool {
-    member.state != State::Out && !member.draining
-}
-
 /// What a node that can't be asked has, going by its share of the partitions and by what the `others` have.
 fn estimate_used(view: &View, node: NodeId, others: &Set<NodeId>, used_by_others: u64) -> u64 {
     let (mut own, mut theirs) = (0, 0);
@@ -32,13 +28,13 @@ impl Node {
         ticket: OrderTicket,
     ) -> Result<(), Error> {
         let request = |on, ticket| self.request(Request::Drain { node, on }, ticket);
-        let is_new = view.member(node).is_some_and(takes_data);
+        let is_new = view.member(node).is_some_and(Member::takes_data);
         self.check_room_without(view, node).await.or_else(|it| if is_new { Err(it) } else { Ok(()) })?;
         request(true, ticket).await?;
         // Of two drains that were checked side by side, the one that was granted last sees the other now.
         let granted = self.peers.view();
         let has_begun =
-            |it: &Member| it.id != node && it.draining && view.member(it.id).is_some_and(takes_data);
+            |it: &Member| it.id != node && it.draining && view.member(it.id).is_some_and(Member::takes_data);
         if is_new
             && granted.members.iter().any(has_begun)
             && let Err(refusal) = self.check_room_without(&granted, node).await
@@ -65,7 +61,7 @@ impl Node {
                 others.insert(member.id);
                 used_by_others += usage.used;
             }
-            if takes_data(member) {
+            if member.takes_data() {
                 capacity.add(
                     &member.rack,
                     &member.host,
