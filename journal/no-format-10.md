@@ -31,6 +31,18 @@ If that host is a voter, and proposes an epoch before it meets a later one, it r
 
 The first version asked its peers only once. In the simulator, hosts that were all restarted just after `cluster upgrade`, before some had stored it, exited because nobody was listening yet. It now asks for 5 s.
 
+## On real processes
+
+With 0.3.0's release binary and a debug build of this change, on four cores:
+
+| Trial | Result |
+|---|---|
+| The audit's `upgrade` scenario, one seed, over vhost-user | Passed: 1,198,977 requests, 18 faults, and a longest stall of 9.7 s. |
+| Six nodes of 0.3.0 on 0.2.0's kept folders, in format 10 | `cluster restart` refused. One node that was started by hand exited, with and without `--convert`, and no file of its folder changed. It went back to 0.3.0, and health was `ok`. |
+| The same cluster after `cluster upgrade` | All six went to 0.4.0, back, and forward to format 12. Three disks had the same checksum at each stage. |
+
+No binary of 0.2.0 or 0.1.0 was run beside it.
+
 ## What stays
 
 Nodes still answer format 10's calls, which are part of format 11's record: a host of 0.3.0 that was away sends them until it has caught up.

@@ -32,4 +32,4 @@ The way out is to keep the other side. That is an ordinary choice between two hi
 
 ## Tests
 
-In `interrupted_resumes`, the two tests of this bug lose writes with the rules taken out. `a_side_with_more_unfinished_branches_than_can_be_retracted_is_not_kept` has nine interruptions, is refused, and then reads every write from the other side. The model now judges `--keep` wherever nothing was undone, and `histories_resume_cut_short_twice` loses a write without `KeepingIncludesTheParent`. No test cuts a salvage short while it retracts.
+In `interrupted_resumes`, the two tests of this bug lose writes with the rules taken out. `a_side_with_more_unfinished_branches_than_can_be_retracted_is_not_kept` has takeovers stall for ten minutes, is refused, and then reads every write from the other side. The model now judges `--keep` wherever nothing was undone, and `histories_resume_cut_short_twice` loses a write without `KeepingIncludesTheParent`. Its first draft repeated the ordinary interruption, and the copying ended in the fourth. No test cuts a salvage short while it retracts.

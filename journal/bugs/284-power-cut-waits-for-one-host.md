@@ -4,9 +4,9 @@ Status: open.
 
 Harm: stop.
 
-Known issue: Once three of its keepers have rebooted, a disk waits for every one of its keepers and homes, which are up to ten hosts, and for every host if one of its keepers has also lost its folder. Bring them back, or run `kelpie cluster resume`. With `--trust-drives`, only what lacks two keepers waits.
+Known issue: Once three of its keepers have rebooted, a disk waits for every one of its keepers and homes, which are up to ten hosts, and for every host if one of its keepers has also lost its folder. Bring them back, or run `kelpie cluster resume`. With `--trust-drives`, only what lacks two keepers waits, unless over a tenth of the hosts are away.
 
-In full: after a power cut, or whenever fewer than three of a disk's keepers are running that haven't rebooted, the disk waits for every one of its keepers and homes, however large the cluster. If one of its keepers has also lost its folder, it waits for every host, even one that is `out`. Bring the hosts back, or run `kelpie cluster resume`, which removes nobody. With `--trust-drives`, only what lacks two keepers waits. No data is lost.
+In full: after a power cut, or whenever fewer than three of a disk's keepers are running that haven't rebooted, the disk waits for every one of its keepers and homes, however large the cluster. If one of its keepers has also lost its folder, it waits for every host, even one that is `out`. Bring the hosts back, or run `kelpie cluster resume`, which removes nobody. With `--trust-drives`, only what lacks two keepers waits, unless over a tenth of the hosts are away. No data is lost.
 
 ## How it showed
 

@@ -41,7 +41,7 @@ async def power_cut(fleet: Fleet, nodes: int, disks: int, missing: int = 0, trus
     """Every host loses power, all but the missing return, and their VMs keep trying to open their disks."""
     await fleet.found(nodes)
     crowds, absent = Crowds(fleet, disks, 2), set(random.sample(range(1, nodes), missing))
-    needs_operator = len(absent) > 1 or (bool(absent) and not trust_drives)
+    needs_operator = len(absent) > min(1, nodes // 10) or (bool(absent) and not trust_drives)
     patience = WATCHED_FOR + needs_operator * OPERATOR_DELAY
     await crowds.do(jobs.reserve)
     say(f"{disks} disks are reserved")

@@ -29,6 +29,19 @@ pub fn is_majority(hosts: usize, of: usize) -> bool {
     2 * hosts > of
 }
 
+/// Whether hosts that can't prove their memory may go on unasked, if so many of those that aren't out are `unheard`.
+pub fn may_restart_without(unheard: usize, hosts: usize) -> bool {
+    unheard <= hosts / 10
+}
+
+/// How many of the hosts that aren't out a loss must leave, so that those which it gives up can never
+/// [restart](may_restart_without) unasked. Release 0.3.0 restarts with any majority that has a margin.
+pub fn survivors_needed(hosts: usize, may_run_last_release: bool) -> usize {
+    let most_given_up_there = (hosts / 2).max(QUORUM_WITH_MARGIN - 1);
+    let needed_there = if may_run_last_release { hosts.saturating_sub(most_given_up_there) } else { 0 };
+    needed_there.max(hosts / 10 + 1)
+}
+
 /// What a node has learnt about a history that neither leads to its own nor follows from it.
 ///
 /// Only hosts that answer with that history count, and not those that the node's own has running. A drill is made of

@@ -7,9 +7,12 @@ use kelpie_types::NodeId;
 
 use crate::Epoch;
 
-/// Something that a node may store or send only from some format on.
+/// Something that a node may store, send or rely on only from some format on.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Feature {
+    /// A restart lacks at most a tenth of the hosts, so `accept-loss` may keep fewer than half. A vote can say which
+    /// hosts an operator gives up.
+    RuleOfATenth,
     /// The call that declares a vhost-user guest's machine. What that keeps, beside a socket, 0.3.0 ignores.
     Machines,
 }
@@ -18,6 +21,7 @@ impl Feature {
     /// The first format that has it.
     pub const fn format(self) -> u32 {
         match self {
+            Self::RuleOfATenth => 12,
             Self::Machines => 12,
         }
     }

@@ -17,7 +17,8 @@ use std::rc::Rc;
 use std::sync::Arc;
 
 pub use adoption::{
-    Evidence, QUORUM_WITH_MARGIN, Rivalry, Verdict, begins_era, is_majority, witnesses_needed,
+    Evidence, QUORUM_WITH_MARGIN, Rivalry, Verdict, begins_era, is_majority, may_restart_without,
+    survivors_needed, witnesses_needed,
 };
 pub use balance::{Balancer, Plan, Usage, initial_weight};
 pub use features::Feature;
@@ -270,6 +271,11 @@ impl Epoch {
     /// Whether what the node said it had stored, in the `earlier` epoch or since, still counts in this one.
     pub fn has_kept_copies_since(&self, earlier: &Epoch, id: NodeId) -> bool {
         self.store_version(id).is_some_and(|version| earlier.store_version(id) == Some(version))
+    }
+
+    /// The hosts that have a member which isn't out.
+    pub fn counted_hosts(&self) -> BTreeSet<&String> {
+        self.members.iter().filter(|it| it.state != State::Out).map(|it| &it.host).collect()
     }
 
     /// The first voter that is up. It does the chores that one node must do for all, and no request waits for it.

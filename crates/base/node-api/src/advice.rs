@@ -16,7 +16,7 @@ pub enum Advice<'a> {
     // Hosts that are missing.
     Resume,
     ResumeWithoutMargin,
-    ResumeWithoutMajority,
+    ResumeWithoutHosts,
     Remove {
         nodes: &'a str,
     },
@@ -127,7 +127,7 @@ impl fmt::Display for Advice<'_> {
                  `kelpie cluster resume --yes` goes on with no margin: if even one running host is on older files than it \
                  last had, or its drive has lost its last write, saved writes are undone"
             }
-            Self::ResumeWithoutMajority => {
+            Self::ResumeWithoutHosts => {
                 "Start more of them. Failing that, check that no running host was given up, removed or restored, and run \
                  `kelpie cluster resume`"
             }

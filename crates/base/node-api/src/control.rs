@@ -124,6 +124,11 @@ pub enum ClusterCommand {
     /// A `Resume` after which any three of the running nodes go on. One that was restored after all may then undo saved
     /// writes. It covers each node until that is next started.
     ResumeWithoutMargin,
+    /// An `AcceptLoss` that may leave any number of hosts. It is the operator's word that `lost` will never run on their
+    /// folders again: they are so many that they could restart the cluster by themselves, with its old data.
+    AcceptLossOfDestroyed {
+        lost: Vec<String>,
+    },
 }
 
 /// What a disk's name stood for at one moment.

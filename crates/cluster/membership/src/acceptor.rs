@@ -69,7 +69,7 @@ impl Acceptor {
 
 impl Node {
     /// Takes a step of this node's own round, or of another's. It answers only once its state is durable.
-    pub async fn vote(&self, epoch: Stamp, step: &Step) -> Answer {
+    pub async fn vote(&self, epoch: Stamp, step: &Step, given_up: &[NodeId]) -> Answer {
         let state = self.acceptor.borrow().after(step);
         let is_leaving = self.abandoned_for.borrow().is_some();
         if is_leaving || epoch != self.ledger().stamp() || !state.is_possible(&self.ledger()) {
@@ -84,7 +84,7 @@ impl Node {
         self.until_remembered().await;
         Answer::Vote {
             incarnation: self.saver.incarnation(),
-            is_on_copy: self.is_on_copy() || self.awaits_majority() || self.lacks_evidence(),
+            is_on_copy: self.is_on_copy() || self.vote_awaits_hosts(given_up) || self.lacks_evidence(),
             is_attested: self.is_attested(),
             promised: state.promised,
             accepted: state.accepted.filter(|_| matches!(step, Step::Prepare(_))),
@@ -99,6 +99,7 @@ impl Node {
         voter: NodeId,
         step: Step,
         is_repeat: bool,
+        given_up: &[NodeId],
     ) -> Answer {
         let is_behind = || matches!(step, Step::Probe) && self.disputes(from.epoch());
         // A look at that epoch waits for its silent voters, and so outlasts a probe. The call has started one anyway.
@@ -115,7 +116,7 @@ impl Node {
         if let Some(ballot) = step.ballot().filter(|it| epoch == self.ledger().stamp() && is_news(it)) {
             if is_repeat { self.leave_floor_to_slow_round() } else { self.stand_back(ballot.round) }
         }
-        self.vote(epoch, &step).await
+        self.vote(epoch, &step, given_up).await
     }
 }
 

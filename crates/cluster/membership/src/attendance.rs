@@ -1,27 +1,34 @@
-//! Whom a node has heard since it took on its epoch: "A majority of the hosts" in `docs/epochs.md`.
+//! Whom a node has heard since it took on its epoch: "The rule of a tenth" in `docs/epochs.md`.
 //!
 //! Five voters on old folders, or four hosts that were given up, have the same bits as the first to boot after a power
 //! cut. What tells them apart is that the rest of the cluster follows. So a node that can't prove its memory goes on
-//! unasked only once most hosts have answered it with no later epoch.
+//! unasked only once all but a tenth of the hosts have answered it with no later epoch.
 
 use std::collections::BTreeSet;
 use std::rc::Rc;
 use std::time::Duration;
 
 use futures::future::join_all;
-use kelpie_epoch::{Member, State, is_majority};
+use kelpie_epoch::{Member, is_majority, may_restart_without};
 use kelpie_node_api::Advice;
-use kelpie_types::{Lineage, NodeId};
+use kelpie_types::{KEEPERS, Lineage, NodeId};
 
 use crate::ledger::Ledger;
 use crate::node::Node;
-use crate::quorum::QUORUM;
 use crate::start::RETRY;
 use crate::wire::Sender;
 
 const GREETINGS_AT_ONCE: usize = 32;
 /// Most nodes are listed by an epoch within this, and then need greet nobody.
 const LISTING_PATIENCE: Duration = Duration::from_secs(1);
+
+/// A report's layout has no room for the fact, so it travels in this part of a problem.
+const SINCE_REBOOT: &str = "since it was rebooted, so the rest may have gone on without it";
+
+/// Whether the node that has these problems [holds up takeovers](Node::holds_up_takeovers).
+pub fn tells_of_awaited_hosts(problems: &[String]) -> bool {
+    problems.iter().any(|problem| problem.contains(SINCE_REBOOT))
+}
 
 pub struct Attendance {
     /// Those of the epoch that aren't out.
@@ -31,8 +38,7 @@ pub struct Attendance {
 
 impl Attendance {
     pub fn new(ledger: &Ledger, me: NodeId) -> Self {
-        let counted = ledger.members.iter().filter(|it| it.state != State::Out);
-        let mut unheard = BTreeSet::from_iter(counted.map(|it| it.host.clone()));
+        let mut unheard = BTreeSet::from_iter(ledger.counted_hosts().into_iter().cloned());
         let hosts = unheard.len();
         if let Some(me) = ledger.member(me) {
             unheard.remove(&me.host);
@@ -44,9 +50,10 @@ impl Attendance {
         self.hosts - self.unheard.len()
     }
 
-    /// Nothing goes on with fewer than a quorum anyway, so a small cluster needs no count.
-    fn is_majority(&self) -> bool {
-        is_majority(self.heard().max(QUORUM), self.hosts)
+    /// With no more hosts than a quorum of everybody has, a round or a takeover that nobody has attested hears them all
+    /// anyway, or waits for `confirm-voter`.
+    fn has_bystanders(&self) -> bool {
+        self.hosts > KEEPERS
     }
 }
 
@@ -62,19 +69,38 @@ impl Node {
         }
     }
 
-    /// Whether nothing speaks for its epoch yet: not its memory, nor an operator, nor most of the hosts.
-    pub fn awaits_majority(&self) -> bool {
-        !self.attendance.borrow().is_majority() && !self.is_proven() && !self.was_told_to_resume()
+    /// Whether nothing speaks for its epoch yet: not its memory, nor an operator, nor nearly all the hosts.
+    pub fn awaits_hosts(&self) -> bool {
+        let attendance = self.attendance.borrow();
+        self.is_unspoken_for() && !may_restart_without(attendance.unheard.len(), attendance.hosts)
+    }
+
+    /// The same for a vote, which needn't wait for the nodes that its round gives up, nor for silent voters: without an
+    /// operator's word a quorum hears them all. But a minority never stands for the cluster.
+    pub fn vote_awaits_hosts(&self, given_up: &[NodeId]) -> bool {
+        let (ledger, attendance) = (self.ledger(), self.attendance.borrow());
+        let excused = given_up.iter().chain(&ledger.voters).filter_map(|&node| ledger.member(node));
+        let excused = BTreeSet::from_iter(excused.map(|it| &it.host));
+        let unheard = attendance.unheard.iter().filter(|host| !excused.contains(host)).count();
+        let are_enough = may_restart_without(unheard, attendance.hosts)
+            && is_majority(attendance.heard(), attendance.hosts);
+        self.is_unspoken_for() && attendance.has_bystanders() && !are_enough
+    }
+
+    fn is_unspoken_for(&self) -> bool {
+        !self.is_proven() && !self.was_told_to_resume()
     }
 
     /// A takeover after a power cut must hear three voters. So it is enough that those withhold their answers.
     pub fn holds_up_takeovers(&self) -> bool {
-        self.awaits_majority() && self.ledger().voters.contains(&self.identity.node)
+        self.awaits_hosts()
+            && self.attendance.borrow().has_bystanders()
+            && self.ledger().voters.contains(&self.identity.node)
     }
 
     /// Each node begins with the members that follow it, so that no host is greeted by all at once.
-    pub async fn seek_majority(self: Rc<Self>) {
-        let is_wanted = || self.holds_up_takeovers() || (self.config.trust_drives && self.awaits_majority());
+    pub async fn seek_hosts(self: Rc<Self>) {
+        let is_wanted = || self.holds_up_takeovers() || (self.config.trust_drives && self.awaits_hosts());
         let mut last = self.identity.node;
         loop {
             self.changed.until(|| is_wanted().then_some(())).await;
@@ -91,14 +117,16 @@ impl Node {
         }
     }
 
-    pub fn majority_problem(&self) -> Option<String> {
+    pub fn attendance_problem(&self) -> Option<String> {
         let attendance = self.attendance.borrow();
         self.holds_up_takeovers().then(|| {
             format!(
-                "{} has heard only {} of {} hosts since it was rebooted, so the rest may have gone on without it. {}",
+                "{} has heard only {} of {} hosts {SINCE_REBOOT}. {}",
                 self.config.name,
                 attendance.heard(),
-                attendance.hosts, Advice::ResumeWithoutMajority)
+                attendance.hosts,
+                Advice::ResumeWithoutHosts
+            )
         })
     }
 }

@@ -91,7 +91,7 @@ impl Node {
     }
 
     pub fn is_attested(&self) -> bool {
-        let has_word = self.was_told_to_resume() || (self.config.trust_drives && !self.awaits_majority());
+        let has_word = self.was_told_to_resume() || (self.config.trust_drives && !self.awaits_hosts());
         has_word && self.may_be_attested()
     }
 

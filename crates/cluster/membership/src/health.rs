@@ -44,7 +44,7 @@ impl Node {
         }
         problems.extend(self.era_problems());
         problems.extend(self.rival_problem());
-        problems.extend(self.majority_problem());
+        problems.extend(self.attendance_problem());
         problems.extend(self.host_problem(&ledger));
         problems.extend(self.anchor_problem());
         if !self.fit.get() {

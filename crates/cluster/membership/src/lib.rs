@@ -51,6 +51,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 pub use anchor::{NO_EVIDENCE, accuse, describe_missing_evidence};
+pub use attendance::tells_of_awaited_hosts;
 pub use attestation::Margin;
 pub use bulletin::Bulletin;
 use bytes::Bytes;

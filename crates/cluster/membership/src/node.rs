@@ -361,7 +361,10 @@ impl Node {
             Ask::IsSaving => Answer::Saving(self.saver.is_busy()),
             Ask::Relay { to, request } => self.relay(&to, request).await,
             Ask::Vote { epoch, voter, step, is_repeat } => {
-                self.take_step(&from, epoch, voter, step, is_repeat).await
+                self.take_step(&from, epoch, voter, step, is_repeat, &[]).await
+            }
+            Ask::VoteWithout { given_up, epoch, voter, step, is_repeat } => {
+                self.take_step(&from, epoch, voter, step, is_repeat, &given_up).await
             }
         }
     }

@@ -29,7 +29,7 @@ pub enum Vote {
     Attested,
     /// The same, and the operator bears the risk that this is false.
     Waived,
-    /// Unproven, on a folder that is evidently a copy, or with no majority of the hosts heard.
+    /// Unproven, on a folder that is evidently a copy, or with too few of the hosts heard.
     Copied,
     /// The same, and it has met an epoch that may have replaced this one.
     Contested,

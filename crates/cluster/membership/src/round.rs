@@ -97,6 +97,7 @@ pub struct Round {
     node: Rc<Node>,
     ledger: Rc<Ledger>,
     voters: Vec<Voter>,
+    given_up: Rc<[NodeId]>,
     /// The incarnations for which an operator has confirmed the epoch.
     confirmed: Vec<(NodeId, Incarnation)>,
     highest_promised: Ballot,
@@ -150,7 +151,15 @@ impl Round {
             Some(Request::ConfirmVoters { incarnations }) => incarnations.clone(),
             _ => Vec::new(),
         };
-        Self { node: node.clone(), ledger, voters, confirmed, highest_promised, highest_accepted: None }
+        Self {
+            node: node.clone(),
+            ledger,
+            voters,
+            given_up: given_up.into(),
+            confirmed,
+            highest_promised,
+            highest_accepted: None,
+        }
     }
 
     /// Whether the voters could decide something now. Any node may ask.
@@ -276,8 +285,9 @@ impl Round {
             voter.vote = if voter.is_given_up { Vote::Gone } else { Vote::Silent };
             for address in voter.addresses.clone() {
                 let (node, ledger, member) = (self.node.clone(), self.ledger.clone(), voter.member.clone());
+                let given_up = self.given_up.clone();
                 calls.push(async move {
-                    (index, node.call_voter(&ledger, &member, &address, step, is_repeat).await)
+                    (index, node.call_voter(&ledger, &member, &address, step, is_repeat, &given_up).await)
                 });
             }
         }
@@ -367,13 +377,20 @@ impl Node {
         at: &Address,
         step: &Step,
         is_repeat: bool,
+        given_up: &[NodeId],
     ) -> Reply {
         let epoch = ledger.stamp();
         let (from, answer) = if voter.id == self.identity.node {
-            let answer = self.vote(epoch, step).await;
+            let answer = self.vote(epoch, step, given_up).await;
             (self.sender(), answer)
         } else {
-            let ask = Ask::Vote { epoch, voter: voter.id, step: step.clone(), is_repeat };
+            let (voter, step) = (voter.id, step.clone());
+            // Voters are never waited for, and nor does 0.3.0 wait for more than a majority.
+            let lifts_a_wait = given_up.iter().any(|node| !ledger.voters.contains(node));
+            let ask = match lifts_a_wait && ledger.node_supports(voter, kelpie_epoch::Feature::RuleOfATenth) {
+                true => Ask::VoteWithout { given_up: given_up.into(), epoch, voter, step, is_repeat },
+                false => Ask::Vote { epoch, voter, step, is_repeat },
+            };
             let Some(reply) = self.ask_repeatedly(at, ask).await else { return Reply::Silent };
             (reply.from, reply.body)
         };

@@ -345,7 +345,7 @@ impl Node {
         self.env.rt.spawn(self.clone().announce_address());
         self.env.rt.spawn(self.clone().greet_absent_members());
         self.env.rt.spawn(self.clone().chair());
-        self.env.rt.spawn(self.clone().seek_majority());
+        self.env.rt.spawn(self.clone().seek_hosts());
         self.env.rt.spawn(self.clone().note_origin());
         Ok(())
     }

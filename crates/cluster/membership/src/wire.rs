@@ -116,6 +116,14 @@ pub enum Ask {
     Secrets,
     /// An operator lets these attested processes go on without a margin.
     WaiveMargin(Waivers),
+    /// A `Vote` in a round that gives these nodes up, so that a rebooted voter needn't wait to hear them.
+    VoteWithout {
+        given_up: Vec<NodeId>,
+        epoch: Stamp,
+        voter: NodeId,
+        step: Step,
+        is_repeat: bool,
+    },
 }
 
 impl Ask {
@@ -140,7 +148,9 @@ impl Ask {
         match self {
             Self::Probe { .. } => Lane::Probe,
             // What is relayed may be a vote.
-            Self::Vote { .. } | Self::Witness(_) | Self::Relay { .. } => Lane::Synced,
+            Self::Vote { .. } | Self::VoteWithout { .. } | Self::Witness(_) | Self::Relay { .. } => {
+                Lane::Synced
+            }
             _ => Lane::Control,
         }
     }
@@ -190,7 +200,7 @@ pub enum Answer {
     },
     Vote {
         incarnation: Incarnation,
-        /// Or it has yet to hear a majority of the hosts. Either is a reason to think its folder old.
+        /// Or it has yet to hear enough of the hosts. Either is a reason to think its folder old.
         is_on_copy: bool,
         is_attested: bool,
         /// After the step, which was refused if this is above its ballot.

@@ -69,6 +69,16 @@ pub const RIVALS: Suite<epochs::rivals::Scenario, epochs::rivals::Rule> = Suite 
     explore: epochs::rivals::explore,
 };
 
+pub const GIVEN_UP: Suite<epochs::given_up::Scenario, epochs::given_up::Rule> = Suite {
+    quick: epochs::given_up::QUICK,
+    deep: &[],
+    needed: epochs::given_up::NEEDED,
+    harmless: &[],
+    hunt: Search::BreadthFirst,
+    name: epochs::given_up::Scenario::name,
+    explore: epochs::given_up::explore,
+};
+
 pub const READS: Suite<reads::scenarios::Scenario, reads::Rule> = Suite {
     quick: reads::scenarios::QUICK,
     deep: reads::scenarios::DEEP,

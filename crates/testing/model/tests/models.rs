@@ -4,8 +4,8 @@ use std::fmt::Debug;
 
 use kelpie_model::Search;
 use kelpie_model::suite::{
-    BRANCHES, EPOCHS, ERAS, HISTORIES, LOG, OBJECTS, POINTERS, READS, RESERVATIONS, RIVALS, SALVAGES,
-    STAGING, Suite,
+    BRANCHES, EPOCHS, ERAS, GIVEN_UP, HISTORIES, LOG, OBJECTS, POINTERS, READS, RESERVATIONS, RIVALS,
+    SALVAGES, STAGING, Suite,
 };
 
 /// Every quick scenario is safe and reaches what it is for, and stays so without a harmless rule.
@@ -197,4 +197,14 @@ fn an_anchor_accuses_old_folders_and_no_others() {
 #[test]
 fn an_anchor_needs_its_rules() {
     needs_its_rules(kelpie_model::anchors::SUITE);
+}
+
+#[test]
+fn hosts_that_were_given_up_never_restart_unasked() {
+    holds(GIVEN_UP);
+}
+
+#[test]
+fn the_rule_of_a_tenth_needs_all_its_parts() {
+    needs_its_rules(GIVEN_UP);
 }

@@ -125,7 +125,9 @@ impl Storm {
             let joined = Vec::from_iter(cluster.running().into_iter().filter(has_joined));
             // The status of a node that is contested says to ask at the other.
             let via = joined.into_iter().min_by_key(|&index| disputes_another(cluster, index));
-            if let Some(via) = via.filter(|_| tick % 40 == 0) {
+            // Nor does the operator speak for a host that is about to be heard. The wait must end without that.
+            let is_due = tick % 40 == 0 && !cluster.running().into_iter().any(|it| cluster.awaits_hosts(it));
+            if let Some(via) = via.filter(|_| is_due) {
                 let is_contested =
                     |index: usize| has_joined(&index) && cluster.membership(index).is_contested();
                 let is_beyond_budget = self.weather == Weather::BeyondBudget;

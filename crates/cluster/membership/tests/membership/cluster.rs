@@ -173,6 +173,10 @@ impl Cluster {
         self.hosts[index].start.borrow().membership.clone().expect("it has opened its folder")
     }
 
+    pub fn awaits_hosts(&self, index: usize) -> bool {
+        self.hosts[index].start.borrow().membership.as_ref().is_some_and(Membership::holds_up_takeovers)
+    }
+
     pub fn outcome(&self, index: usize) -> Option<Result<(), StartError>> {
         self.hosts[index].start.borrow().outcome.clone()
     }

@@ -243,6 +243,7 @@ impl Client {
         let slow = matches!(
             command,
             ClusterCommand::AcceptLoss { .. }
+                | ClusterCommand::AcceptLossOfDestroyed { .. }
                 | ClusterCommand::KeepHistory { .. }
                 | ClusterCommand::Remove { .. }
         );

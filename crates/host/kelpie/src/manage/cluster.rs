@@ -39,6 +39,11 @@ pub enum Command {
         /// When `status` says that logs have two histories: go on from these nodes', and give up the other's writes
         #[arg(long, value_name = "NODES", value_delimiter = ',', conflicts_with = "nodes", requires = "yes")]
         keep: Vec<String>,
+        // Lets a few hosts go on; there is no gain to measure. Off because the rest could then restart with old data.
+        // Turn it on once they are destroyed or wiped. See `journal/rule-of-a-tenth.md`.
+        /// If too few hosts would be left: say that the others can never run on their folders again
+        #[arg(long, conflicts_with = "keep", requires = "yes")]
+        destroyed: bool,
         /// Really do it; otherwise only show what is at stake
         #[arg(long)]
         yes: bool,
@@ -64,10 +69,12 @@ impl Command {
                 client.administer(ClusterCommand::KeepHistory { nodes: keep }).await?;
                 output.done(SALVAGED)
             }
-            Self::AcceptLoss { nodes, yes, .. } => match accept_loss(client, nodes, yes, output).await {
-                Err(Error::Client(error)) if yes => Err(error.in_change().into()),
-                outcome => outcome,
-            },
+            Self::AcceptLoss { nodes, yes, destroyed, .. } => {
+                match accept_loss(client, nodes, yes, destroyed, output).await {
+                    Err(Error::Client(error)) if yes => Err(error.in_change().into()),
+                    outcome => outcome,
+                }
+            }
             Self::ConfirmVoter => {
                 client.administer(ClusterCommand::ConfirmVoter).await?;
                 output.done(format!("The voters can agree on epochs.{}", valid_tokens(client).await))
@@ -135,7 +142,13 @@ async fn was_previewed(client: &Client, silent: &LossPreview) -> Result<bool> {
     Ok(preview.map(|preview| preview.lost).unwrap_or_default() == silent.lost)
 }
 
-async fn accept_loss(client: &Client, named: Vec<String>, yes: bool, output: Output) -> Result {
+async fn accept_loss(
+    client: &Client,
+    named: Vec<String>,
+    yes: bool,
+    destroyed: bool,
+    output: Output,
+) -> Result {
     let status = client.status_if_joined().await?;
     let is_bare = named.is_empty();
     let (lost, stakes) = if is_bare {
@@ -193,7 +206,11 @@ async fn accept_loss(client: &Client, named: Vec<String>, yes: bool, output: Out
         );
         return Err(Error::failed(format!("nothing was done{why}. {advice}")));
     }
-    client.administer(ClusterCommand::AcceptLoss { lost }).await?;
+    let command = match destroyed {
+        true => ClusterCommand::AcceptLossOfDestroyed { lost },
+        false => ClusterCommand::AcceptLoss { lost },
+    };
+    client.administer(command).await?;
     lines.push(format!("{SALVAGED}{}", valid_tokens(client).await));
     output.show_changed(&report, |_| lines.join("\n"))
 }

@@ -37,8 +37,8 @@ fn three_hosts_go_on_without_the_missing_ones_only_if_told_and_remove_nobody() {
 }
 
 #[test]
-fn hosts_that_trust_their_drives_need_no_command() {
-    let mut cluster = Cluster::plan(5, &[]);
+fn hosts_that_trust_their_drives_need_no_command_if_a_tenth_stay_away() {
+    let mut cluster = Cluster::plan(10, &[]);
     let config = cluster.path("trusting.toml");
     std::fs::write(&config, "trust-drives = true").unwrap();
     cluster.all().into_iter().for_each(|node| cluster.set_flag(node, "config", config.display()));
@@ -47,8 +47,25 @@ fn hosts_that_trust_their_drives_need_no_command() {
     cluster.await_five_keepers("vm");
     cluster.await_ok();
     cluster.cut_power(&cluster.all());
-    cluster.revive(&[1, 2, 3, 4]);
+    cluster.revive(&cluster.all()[1..]);
     assert_serves(&cluster, &mut image);
     cluster.revive(&[0]);
+    cluster.assert_heals(&[("vm", &image)]);
+}
+
+#[test]
+fn a_loss_that_leaves_only_a_tenth_of_the_hosts_takes_a_further_word() {
+    let mut cluster = Cluster::start(10);
+    cluster.destroy(&cluster.all()[1..]);
+    let command =
+        format!("cluster accept-loss {} --yes", Vec::from_iter((1..10).map(|it| format!("n{it}"))).join(" "));
+    cluster.try_via(0, &command).exits(1).says("only 1 of 10 hosts").says("--destroyed");
+    for _ in 0..2 {
+        let newcomer = cluster.plan_node();
+        cluster.spawn(newcomer);
+    }
+    cluster.via(0, &format!("{command} --destroyed"));
+    cluster.await_ok();
+    let image = cluster.fill("vm", MIB);
     cluster.assert_heals(&[("vm", &image)]);
 }

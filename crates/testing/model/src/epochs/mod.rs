@@ -12,6 +12,7 @@
 //! hears them at different times, but only those that last until it has ended can go on to vote.
 
 pub mod eras;
+pub mod given_up;
 pub mod rivals;
 mod rules;
 pub mod scenarios;

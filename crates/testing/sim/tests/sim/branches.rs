@@ -586,7 +586,7 @@ fn a_clone_that_only_a_waiting_shard_knows_of_keeps_its_parent_s_blocks() {
 #[test]
 fn a_clone_that_only_late_hosts_know_of_keeps_its_parent_s_blocks() {
     let has_waited = |&seed: &u64| {
-        Cluster::simulate(seed, Layout::of(12), async |cluster| {
+        Cluster::simulate(seed, Layout::of(20), async |cluster| {
             write_block(&create(&cluster, "disk", 0).await, 0, OLD).await;
             let export = reserve_at(&cluster, "disk", 0).await;
             cluster.sleep(2 * QUIET).await;

@@ -40,8 +40,8 @@ fn blocks_in_log(drive: &Drive) -> u64 {
         .sum()
 }
 
-/// Resumes, lets the `late` hosts boot and another be `stopped` while the tail is being copied, and cuts the power before that has ended.
-async fn resume_in_part(cluster: &Cluster, late: &[usize], stopped: Option<usize>) {
+/// Resumes, and returns once the tail is being copied. Gives how many blocks had been before.
+async fn begin_copying(cluster: &Cluster) -> u64 {
     let drives = [3, 4].map(|node| cluster.machine(node).drive());
     start(cluster, &RESUMED).await;
     drives.iter().for_each(|drive| drive.set_bandwidth(2 << 20));
@@ -54,6 +54,14 @@ async fn resume_in_part(cluster: &Cluster, late: &[usize], stopped: Option<usize
         }
         cluster.sleep(secs(1) / 20).await;
     }
+    before
+}
+
+/// Resumes, lets the `late` hosts boot and another be `stopped` while the tail is being copied, and cuts the power before that has ended.
+async fn resume_in_part(cluster: &Cluster, late: &[usize], stopped: Option<usize>) {
+    let drives = [3, 4].map(|node| cluster.machine(node).drive());
+    let copied = || drives.iter().map(blocks_in_log).max().unwrap();
+    let before = begin_copying(cluster).await;
     if !late.is_empty() {
         // The copying all but stops, but epochs and invitations are prompt.
         let delay_appends = |by| cluster.world.delay_calls_to(Some((kelpie_peers::Kind::Append as u8, by)));
@@ -122,6 +130,32 @@ fn roll_one_back() -> bool {
 #[test]
 fn keeping_a_branch_that_served_nothing_keeps_the_writes_of_its_parent() {
     roll_one_back();
+}
+
+/// Bug 2401.
+#[test]
+fn a_side_with_more_unfinished_branches_than_can_be_retracted_is_not_kept() {
+    Cluster::simulate(0, Layout::of(5), async |cluster| {
+        write_tail(&cluster).await;
+        begin_copying(&cluster).await;
+        // Each takeover now stalls, and the next proposes another branch.
+        cluster.world.delay_calls_to(Some((kelpie_peers::Kind::Append as u8, secs(3600))));
+        for _ in 0..10 {
+            assert!(open_in_time(&cluster, "disk", 3).await.is_none(), "the copying has ended");
+        }
+        cut_power(&cluster);
+        cluster.world.delay_calls_to(None);
+        (3..5).for_each(|node| cluster.machine(node).drive().set_bandwidth(1 << 30));
+        cluster.destroy(0);
+        start(&cluster, &[0, 1, 2, 3, 4]).await;
+        cluster.sleep(secs(20)).await;
+        drop(cluster.server(3).administer(ClusterCommand::ConfirmHistory).await);
+        assert!(open_in_time(&cluster, "disk", 3).await.is_none(), "the disk has only one history");
+        let nodes = vec!["n3".into(), "n4".into()];
+        let refusal = cluster.server(3).administer(ClusterCommand::KeepHistory { nodes }).await.unwrap();
+        assert!(format!("{refusal:?}").contains("Keep the other side"), "{refusal:?}");
+        assert!(recover(&cluster, &[1, 2]).await);
+    });
 }
 
 // Known issue: bug 1600.

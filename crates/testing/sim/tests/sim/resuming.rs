@@ -131,7 +131,7 @@ fn the_catalog_and_repair_go_on_without_the_missing_hosts() {
             let running = Vec::from_iter(cluster.nodes().filter(|node| !missing.contains(node)));
             cut_power(&cluster);
             start(&cluster, &running).await;
-            assert_eq!(cluster.server(running[0]).is_resume_advised().await, !trust_drives);
+            assert!(cluster.server(running[0]).is_resume_advised().await);
 
             let began = cluster.rt().now();
             assert_eq!(resume_without_margin(&cluster, running[7]).await, Ok(()));
@@ -426,9 +426,11 @@ fn four_of_five_hosts_go_on_although_two_missed_the_last_resume() {
         expect_service(&cluster, "disk", 3, 2).await;
         cut_power(&cluster);
         start(&cluster, &[1, 2, 3, 4]).await;
+        drop(resume(&cluster, 3).await);
         let waits = open_in_time(&cluster, "disk", 3).await.is_none();
         if waits {
             assert_eq!(cluster.server(3).administer(ClusterCommand::ConfirmHistory).await, Some(Ok(())));
+            assert_eq!(resume(&cluster, 3).await, Ok(()));
         }
         expect_service(&cluster, "disk", 3, 3).await;
         assert!(!waits, "four hosts wait for `confirm-history`");
@@ -504,9 +506,7 @@ fn four_of_five_go_on_and_bear_a_rollback_that_left_no_sign() {
             expect_no_service(&cluster, 3).await;
 
             start(&cluster, &[2]).await;
-            if !trust_drives {
-                assert_eq!(resume(&cluster, 3).await, Ok(()));
-            }
+            assert_eq!(resume(&cluster, 3).await, Ok(()));
             expect_service(&cluster, "disk", 3, 2).await;
             start(&cluster, &[1]).await;
             expect_health(&cluster, 3).await;
@@ -563,6 +563,7 @@ fn three_of_four_hosts_have_no_margin() {
 
         cluster.nodes().for_each(|node| cluster.machine(node).power_cut_losing_all());
         start(&cluster, &[0, 2, 3]).await;
+        assert_eq!(resume(&cluster, 3).await, Ok(()));
         expect_no_service(&cluster, 3).await;
         assert!(is_waiver_advised(&cluster, 3).await);
         assert_eq!(resume_without_margin(&cluster, 3).await, Ok(()));

@@ -7,7 +7,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use futures::{StreamExt, stream};
-use kelpie_epoch::View;
+use kelpie_epoch::{Feature, View, survivors_needed};
 use kelpie_log::KnownRoster;
 use kelpie_membership::{Awaited, Margin, OrderTicket, Request, RequestError};
 use kelpie_node_api::{ClusterCommand, Error, Refusal};
@@ -59,6 +59,25 @@ pub(crate) fn id_of(view: &View, name: &str) -> Result<NodeId, Refusal> {
 /// Leaves out the nodes that `accept-loss` has removed already.
 pub(crate) fn ids_to_give_up(view: &View, names: &[String]) -> Result<Vec<NodeId>, Refusal> {
     names.iter().filter(|&name| !view.given_up.contains(name)).map(|name| id_of(view, name)).collect()
+}
+
+/// "The rule of a tenth" in `docs/epochs.md`. A host that is out isn't waited for by those that are given up, and nor
+/// is one that has such a node to answer for it.
+fn check_enough_survive(view: &View, lost: &[NodeId]) -> Result<(), Refusal> {
+    let mut survivors = view.counted_hosts();
+    let hosts = survivors.len();
+    lost.iter().filter_map(|&node| view.member(node)).for_each(|it| _ = survivors.remove(&it.host));
+    let needed = survivors_needed(hosts, !view.allows(Feature::RuleOfATenth));
+    if lost.is_empty() || survivors.len() >= needed {
+        return Ok(());
+    }
+    let why = format!(
+        "only {} of {hosts} hosts would be left whole, and it takes {needed} to keep the others from restarting the \
+         cluster by themselves, with its old data. Start more hosts. Failing that, make sure that those which you give \
+         up can never run on their folders again, and add --destroyed",
+        survivors.len()
+    );
+    Err(Refusal::Unsafe { why })
 }
 
 fn error_of(error: RequestError) -> Error {
@@ -167,6 +186,10 @@ impl Node {
                 return confirmed.map_err(|_| Error::Unknown);
             }
             ClusterCommand::AcceptLoss { lost } => {
+                check_enough_survive(&view, &ids_to_give_up(&view, &lost)?)?;
+                return self.accept_loss(&view, &lost, &[], ticket).await;
+            }
+            ClusterCommand::AcceptLossOfDestroyed { lost } => {
                 return self.accept_loss(&view, &lost, &[], ticket).await;
             }
             ClusterCommand::KeepHistory { nodes } => {

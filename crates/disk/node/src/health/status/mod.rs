@@ -205,7 +205,10 @@ impl Node {
 
         let mut problems = roll.outages(&stranded);
         problems.extend(self.stopped_logs(&roll, deadline).await);
-        let is_unavailable = !problems.is_empty();
+        // Voters that wait for hosts answer no takeover, so no keeper can tell which logs are stopped.
+        let waiting_voters =
+            roll.answers().filter(|it| kelpie_membership::tells_of_awaited_hosts(&it.problems));
+        let is_unavailable = !problems.is_empty() || waiting_voters.count() >= kelpie_types::COPIES;
         if scope == Scope::Everything && view.losses.is_grave() {
             problems.push(roll.loss());
             problems.extend(roll.drives_that_may_have_lost_data(&of_those_out));

@@ -22,7 +22,7 @@ pub fn resuming_with_half_the_hosts() {
         let voters = Vec::from_iter(status(cluster, 0).await.voters.iter().map(|it| cluster.index_of(it)));
         cut_power(cluster);
         start(cluster, &voters).await;
-        told(cluster, voters[0], Advice::ResumeWithoutMajority).await;
+        told(cluster, voters[0], Advice::ResumeWithoutHosts).await;
         run(cluster, voters[0], ClusterCommand::Resume).await;
         cluster.sleep(secs(20)).await;
         assert!(!said(cluster, voters[0]).await.contains("has heard only"));

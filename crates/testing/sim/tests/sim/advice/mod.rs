@@ -44,7 +44,7 @@ macro_rules! followed {
 
 followed! {
     missing_hosts::resuming: Resume ResumeWithoutMargin,
-    missing_hosts::resuming_with_half_the_hosts: ResumeWithoutMajority,
+    missing_hosts::resuming_with_half_the_hosts: ResumeWithoutHosts,
     missing_hosts::removing: Remove,
     missing_hosts::removing_an_emptied_sole_voter: RemoveOldFolders,
     missing_hosts::admitting_a_third_empty_folder: MountOldFolder,

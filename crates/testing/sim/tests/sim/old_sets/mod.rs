@@ -211,10 +211,10 @@ fn a_saved_write_survives_two_rollbacks_and_the_return_of_a_keeper_that_was_rest
     }
 }
 
-/// The first in which two at most of the disk's keepers are voters, among sixteen nodes. Placement decides that.
-fn seed_with_few_voting_keepers() -> u64 {
+/// The first in which two at most of the disk's keepers are voters, among so many nodes. Placement decides that.
+fn seed_with_few_voting_keepers(nodes: usize) -> u64 {
     let are_few = |&seed: &u64| {
-        Cluster::simulate(seed, layout(16, 16), async |cluster| {
+        Cluster::simulate(seed, layout(nodes, nodes), async |cluster| {
             let keepers = names(&cluster, &begin(&cluster).await);
             let voters = cluster.server(0).status().await.unwrap().voters;
             voters.iter().filter(|voter| keepers.contains(voter)).count() <= 2
@@ -226,7 +226,7 @@ fn seed_with_few_voting_keepers() -> u64 {
 /// The same five start first after a power cut, and so have only the epoch of the backups. The cluster has
 /// sixteen nodes, of which only `founders` had joined by then.
 fn start_the_first_keepers_alone(how: Restore, founders: usize) {
-    let seed = if founders > 5 { seed_with_few_voting_keepers() } else { 0 };
+    let seed = if founders > 5 { seed_with_few_voting_keepers(16) } else { 0 };
     Cluster::simulate(seed, layout(founders, founders), async |cluster| {
         let keepers = begin(&cluster).await;
         let gateway = keepers[0];
@@ -265,9 +265,10 @@ fn keepers_that_hear_of_no_later_epoch_do_not_serve_a_log_that_has_left_them() {
     start_the_first_keepers_alone(Drive::restore, 16);
 }
 
+/// The three that are late are a tenth of the hosts.
 #[test]
 fn after_a_power_cut_a_disk_needs_its_keepers_and_any_three_voters() {
-    Cluster::simulate(seed_with_few_voting_keepers(), layout(16, 16), async |cluster| {
+    Cluster::simulate(seed_with_few_voting_keepers(30), layout(30, 30), async |cluster| {
         let keepers = begin(&cluster).await;
         save_second_write(&cluster, keepers[0]).await;
         let export = reserve_at(&cluster, "disk", keepers[0]).await;
@@ -616,7 +617,7 @@ fn a_node_that_is_out_is_not_waited_for_if_no_keeper_is_lost() {
 #[test]
 fn one_removal_ends_the_wait_for_a_keeper_and_for_a_node_that_is_out() {
     for keeper_returns_empty in [false, true] {
-        Cluster::simulate(1, layout(7, 7), async |cluster| {
+        Cluster::simulate(1, layout(11, 11), async |cluster| {
             let [keeper, bystander, asked] = cut_power_with_a_bystander_out(&cluster).await;
             cluster.destroy(keeper);
             let gone = if keeper_returns_empty { vec![bystander] } else { vec![keeper, bystander] };

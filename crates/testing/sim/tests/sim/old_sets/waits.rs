@@ -8,7 +8,7 @@ fn lose_a_host_in_a_power_cut(
     remedy: ClusterCommand,
     complaint: &str,
 ) {
-    Cluster::simulate(1, Layout::of(7), async |cluster| {
+    Cluster::simulate(1, Layout::of(10), async |cluster| {
         let keepers = begin(&cluster).await;
         cluster.nodes().for_each(|index| cluster.machine(index).power_cut());
         let down = trouble(&cluster, &keepers);

@@ -42,11 +42,109 @@ fn four_hosts_that_were_given_up_do_not_resume_unasked() {
     assert_eq!([(8, true), (9, false)].map(|(hosts, vote)| do_four_resume_unasked(hosts, vote)), [false; 2]);
 }
 
-// Known issue: bug 1725.
+/// Bug 1725.
 #[test]
-#[should_panic(expected = "they resume unasked")]
 fn nor_do_four_that_were_most_of_the_cluster() {
     assert!(!do_four_resume_unasked(7, true), "they resume unasked");
+}
+
+/// Bug 1725.
+#[test]
+fn nor_do_all_five_voters_of_eight_hosts_with_default_settings() {
+    Cluster::simulate(0, Layout::of(8), async |cluster| {
+        let (left, lost, export) = lose_all_but(&cluster, 3).await;
+        give_up(&cluster, left[0], &lost).await;
+        expect_no_restart(&cluster, &lost, &export).await;
+    });
+}
+
+async fn expect_no_restart(cluster: &Cluster, lost: &[usize], export: &str) {
+    cut_off(cluster, lost);
+    start(cluster, lost).await;
+    assert!(open_in_time(cluster, export, lost[0]).await.is_none(), "they resume unasked");
+}
+
+/// Cuts the power of all but so many hosts that neither vote nor keep the disk. Gives the survivors, the lost, and its export.
+async fn lose_all_but(cluster: &Cluster, survivors: usize) -> (Vec<usize>, Vec<usize>, String) {
+    let voters = voters(cluster).await;
+    let bystanders = cluster.size() - voters.len();
+    let export =
+        save_on(cluster, &voters[..voters.len().saturating_sub(bystanders - survivors).max(1)]).await;
+    let left =
+        all_but(cluster, &[voters.clone(), locate(cluster, "disk").await.0].concat())[..survivors].to_vec();
+    let lost = [voters.clone(), all_but(cluster, &[voters, left.clone()].concat())].concat();
+    lost.iter().for_each(|&node| cluster.machine(node).power_cut_losing_all());
+    cluster.sleep(secs(10)).await;
+    (left, lost, export)
+}
+
+async fn expect_too_few_survivors(cluster: &Cluster, via: usize, lost: &[usize]) {
+    let refusal =
+        cluster.server(via).administer(ClusterCommand::AcceptLoss { lost: names(cluster, lost) }).await;
+    assert!(format!("{refusal:?}").contains("--destroyed"), "{refusal:?}");
+    assert_eq!(status(cluster, via).await.nodes.len(), cluster.nodes().count(), "somebody was removed");
+}
+
+/// Has the survivor go on with two new hosts, and serve a new disk.
+async fn say_destroyed(cluster: &Cluster, via: usize, lost: &[usize]) {
+    let address = cluster.machine(via).address();
+    for _ in 0..2 {
+        let newcomer = cluster.add(cluster.nodes().count());
+        cluster.start_with(newcomer, |it| it.join = vec![address.clone()]);
+    }
+    let command = ClusterCommand::AcceptLossOfDestroyed { lost: names(cluster, lost) };
+    assert_eq!(cluster.server(via).administer(command).await, Some(Ok(())));
+    cluster.sleep(secs(20)).await;
+    let guest = create(cluster, "new", via).await;
+    write_block(&guest, 0, 2).await;
+    assert_eq!(read_number(&guest, 0).await, 2);
+}
+
+/// Bug 1725.
+#[test]
+fn a_loss_that_leaves_a_tenth_is_refused_until_another_host_is_started() {
+    Cluster::simulate(0, Layout::of(10), async |cluster| {
+        let (mut left, mut lost, export) = lose_all_but(&cluster, 1).await;
+        expect_too_few_survivors(&cluster, left[0], &lost).await;
+        left.extend(lost.pop());
+        start(&cluster, &left[1..]).await;
+        let command = ClusterCommand::AcceptLoss { lost: names(&cluster, &lost) };
+        // No log can be salvaged before a third host has joined.
+        drop(cluster.server(left[0]).administer(command).await);
+        assert_eq!(status(&cluster, left[0]).await.nodes.len(), 2);
+
+        expect_no_restart(&cluster, &lost, &export).await;
+    });
+}
+
+#[test]
+fn a_tenth_of_the_hosts_go_on_once_the_rest_are_said_to_be_destroyed() {
+    Cluster::simulate(0, Layout::of(10), async |cluster| {
+        let (left, lost, _) = lose_all_but(&cluster, 1).await;
+        say_destroyed(&cluster, left[0], &lost).await;
+    });
+}
+
+/// Any of those that are given up may boot into 0.3.0, which restarts with a majority.
+#[test]
+fn until_the_upgrade_a_loss_must_leave_half_of_the_hosts() {
+    Cluster::simulate(0, Layout { newest_format: 11, ..Layout::of(8) }, async |cluster| {
+        let (left, mut lost, _) = lose_all_but(&cluster, 3).await;
+        expect_too_few_survivors(&cluster, left[0], &lost).await;
+        start(&cluster, &[lost.pop().unwrap()]).await;
+        give_up(&cluster, left[0], &lost).await;
+    });
+}
+
+// Known issue: bug 3001.
+#[test]
+#[should_panic(expected = "they resume unasked")]
+fn hosts_that_were_said_to_be_destroyed_resume_unasked() {
+    Cluster::simulate(0, Layout::of(10), async |cluster| {
+        let (left, lost, export) = lose_all_but(&cluster, 1).await;
+        say_destroyed(&cluster, left[0], &lost).await;
+        expect_no_restart(&cluster, &lost, &export).await;
+    });
 }
 
 /// Six hosts are split in two, and each side gives up the other. The side with three voters, which is given first,

@@ -34,7 +34,7 @@ fn ghosts_that_are_no_majority_serve_nothing_and_begin_no_era() {
 }
 
 #[test]
-fn voters_that_are_no_majority_go_on_with_one_more_host_or_on_an_operators_word() {
+fn voters_that_are_no_majority_go_on_with_all_but_a_tenth_or_on_an_operators_word() {
     for way_out in [None, Some(ClusterCommand::Resume), Some(ClusterCommand::ConfirmVoter)] {
         Cluster::simulate(0, Layout { trust_drives: true, ..Layout::of(10) }, async |cluster| {
             let early = voters(&cluster).await;
@@ -48,7 +48,13 @@ fn voters_that_are_no_majority_go_on_with_one_more_host_or_on_an_operators_word(
             assert!(cluster.server(early[0]).is_confirmation_advised().await);
             match way_out {
                 Some(command) => administer(&cluster, command).await,
-                None => start(&cluster, &all_but(&cluster, &early)[..1]).await,
+                None => {
+                    let late = all_but(&cluster, &early);
+                    start(&cluster, &late[..3]).await;
+                    assert!(open_in_time(&cluster, &export, early[0]).await.is_none(), "eight go on unasked");
+                    assert_eq!(status(&cluster, early[0]).await.health, Health::Unavailable);
+                    start(&cluster, &late[3..4]).await
+                }
             }
             assert_eq!(read_number(&open_in_time(&cluster, &export, early[0]).await.unwrap(), 0).await, 2);
         });
