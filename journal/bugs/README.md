@@ -408,7 +408,7 @@ Each bug that isn't fixed is among the [known issues](../../README.md#known-issu
 | [1721](1721-late-write-back-after-a-salvage.md) | a late write-back destroys blocks that were read after `accept-loss` | fixed |
 | [1722](1722-resume-after-a-rollback.md) | one rolled-back host and a resume give stale reads, and two clusters | fixed |
 | [1723](1723-noticed-rollback-is-forgotten.md) | a rollback that was noticed is trusted after a reboot | fixed |
-| [1725](1725-given-up-hosts-go-on.md) | hosts that were given up serve an ended export | **partly fixed** |
+| [1725](1725-given-up-hosts-go-on.md) | hosts that were given up serve an ended export | fixed |
 | [1726](1726-ghosts-outlast-the-real-cluster.md) | ghosts go on serving beside the real members | **partly fixed** |
 | [1727](1727-stale-guest-is-served.md) | a guest with a stale cache is served, and overwrites a saved write | **partly fixed** |
 | [1728](1728-later-folder-is-taken-up.md) | one later folder brings undone writes back, and turns restored blocks into errors | **partly fixed** |
