@@ -6,7 +6,6 @@ use super::Cluster;
 
 /// Set in the copy of a test that runs in namespaces of its own.
 const INSIDE: &str = "KELPIE_TEST_IN_NAMESPACES";
-const UNSHARE: [&str; 4] = ["--user", "--map-root-user", "--net", "--mount"];
 
 /// Runs the calling test again in fresh namespaces, which vanish with it, and there runs `test`.
 pub fn in_namespaces(test: impl FnOnce()) {
@@ -15,7 +14,12 @@ pub fn in_namespaces(test: impl FnOnce()) {
     }
     let unshare = || {
         let mut command = Command::new("unshare");
-        command.args(UNSHARE).env("PATH", format!("{}:/usr/sbin:/sbin", std::env::var("PATH").unwrap()));
+        // Root needs no user namespace, and in one that has only root, a relay couldn't give up its rights.
+        if !rustix::process::geteuid().is_root() {
+            command.args(["--user", "--map-root-user"]);
+        }
+        command.args(["--net", "--mount"]);
+        command.env("PATH", format!("{}:/usr/sbin:/sbin", std::env::var("PATH").unwrap()));
         command
     };
     if !unshare().args(["nft", "flush", "ruleset"]).status().is_ok_and(|status| status.success()) {
