@@ -92,6 +92,10 @@ impl Rt {
         self.0.random()
     }
 
+    pub fn checks_invariants(&self) -> bool {
+        self.0.checks_invariants()
+    }
+
     pub fn bounds(&self) -> Bounds {
         self.0.bounds()
     }

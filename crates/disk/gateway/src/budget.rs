@@ -5,7 +5,6 @@
 //!
 //! Write-back aims to keep half of the memory free, so that a surge, or a holder's silence, finds room.
 
-use std::cell::Cell;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::SeqCst};
 
@@ -58,9 +57,9 @@ impl Freed {
 /// What one disk holds. Dropping it gives that back.
 pub(crate) struct Share {
     budget: Arc<Budget>,
-    held: Cell<u64>,
+    held: u64,
     /// The bytes of its tail that aren't in memory.
-    shed: Cell<u64>,
+    shed: u64,
 }
 
 impl Budget {
@@ -98,7 +97,7 @@ impl Budget {
     }
 
     pub fn share(self: &Arc<Self>) -> Share {
-        Share { budget: self.clone(), held: Cell::new(0), shed: Cell::new(0) }
+        Share { budget: self.clone(), held: 0, shed: 0 }
     }
 }
 
@@ -106,8 +105,8 @@ impl Share {
     /// How much of its allowance the disk is using. At 1 it must wait.
     pub fn fullness(&self) -> f64 {
         let free = self.budget.size.saturating_sub(self.budget.used());
-        let of_memory = self.held.get() as f64 / (2 * free).max(1) as f64;
-        of_memory.max((self.held.get() + self.shed.get()) as f64 / TAIL_MAX as f64)
+        let of_memory = self.held as f64 / (2 * free).max(1) as f64;
+        of_memory.max((self.held + self.shed) as f64 / TAIL_MAX as f64)
     }
 
     /// Whether a disk's own writes could have come to so many bytes, once its `earlier` share has been given back.
@@ -117,22 +116,22 @@ impl Share {
     }
 
     pub fn held(&self) -> u64 {
-        self.held.get()
+        self.held
     }
 
     pub fn shed(&self) -> u64 {
-        self.shed.get()
+        self.shed
     }
 
-    pub fn set_shed(&self, bytes: u64) {
-        self.shed.set(bytes);
+    pub fn set_shed(&mut self, bytes: u64) {
+        self.shed = bytes;
     }
 
     /// Whether the disk holds enough to be written back.
     pub fn is_due(&self) -> bool {
         let (size, used) = (self.budget.size, self.budget.used());
         let free_in_first_half = (size / 2).saturating_sub(used);
-        self.held.get() >= free_in_first_half.max(size / SMALLEST_PART) || self.fullness() >= CHECKPOINT_AT
+        self.held >= free_in_first_half.max(size / SMALLEST_PART) || self.fullness() >= CHECKPOINT_AT
     }
 
     /// Whether this disk's writes, or the next surge of any other's, are close to finding no room.
@@ -140,21 +139,26 @@ impl Share {
         self.fullness() >= HURRY_AT || self.budget.used() >= self.budget.size / 8 * 5
     }
 
-    pub fn take(&self, bytes: u64) {
-        self.held.update(|held| held + bytes);
+    pub fn take(&mut self, bytes: u64) {
+        self.held += bytes;
         self.budget.used.fetch_add(bytes, SeqCst);
     }
 
-    pub fn give_back(&self, bytes: u64) {
-        self.held.update(|held| held - bytes);
+    pub fn give_back(&mut self, bytes: u64) {
+        self.held -= bytes;
         self.budget.used.fetch_sub(bytes, SeqCst);
+        self.wake_waiters();
+    }
+
+    /// Has the writes that wait for memory look again.
+    pub fn wake_waiters(&self) {
         self.budget.freed.notify();
     }
 }
 
 impl Drop for Share {
     fn drop(&mut self) {
-        self.give_back(self.held.get());
+        self.give_back(self.held);
     }
 }
 
@@ -165,12 +169,12 @@ mod tests {
     #[test]
     fn greedy_disks_leave_room_for_a_quiet_one() {
         let budget = Arc::new(Budget::new(1 << 20));
-        let greedy: Vec<_> = (0..4).map(|_| budget.share()).collect();
+        let mut greedy: Vec<_> = (0..4).map(|_| budget.share()).collect();
         for _ in 0..1000 {
-            greedy.iter().filter(|share| share.fullness() < 1.0).for_each(|share| share.take(4096));
+            greedy.iter_mut().filter(|share| share.fullness() < 1.0).for_each(|share| share.take(4096));
         }
         assert!(budget.used() < 1 << 20);
-        let quiet = budget.share();
+        let mut quiet = budget.share();
         quiet.take(4096);
         assert!(quiet.fullness() < 0.1);
         drop(greedy);
@@ -180,13 +184,14 @@ mod tests {
     #[test]
     fn steady_writers_leave_room_for_a_surge() {
         let budget = Arc::new(Budget::new(128 << 20));
-        let steady: Vec<_> = (0..66).map(|_| budget.share()).collect();
-        for share in steady.iter().cycle().take(20_000) {
+        let mut steady: Vec<_> = (0..66).map(|_| budget.share()).collect();
+        for turn in 0..20_000 {
+            let share = &mut steady[turn % 66];
             share.take(64 << 10);
             if share.is_due() {
-                share.give_back(share.held.get());
+                share.give_back(share.held);
             }
-            let surging = budget.share();
+            let mut surging = budget.share();
             surging.take(35 << 20);
             assert!(surging.fullness() < 0.85, "only {} bytes are free", budget.size - budget.used());
         }

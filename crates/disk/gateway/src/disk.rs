@@ -17,6 +17,7 @@ use crate::io::order::Order;
 use crate::io::write::Writes;
 use crate::ownership::attachment::Attachment;
 use crate::session::Session;
+use crate::state::DiskState;
 use crate::{Gateway, reserved, timeouts};
 
 pub(crate) struct Disk {
@@ -89,7 +90,10 @@ impl Disk {
                 tracing::warn!(disk = attachment.name, cause, "fenced the clients at this node");
             }
             attachment.fenced.set(true);
-            self.session.borrow().iter().for_each(|session| session.give_up_withheld_writes());
+            self.session
+                .borrow()
+                .iter()
+                .for_each(|session| session.change(DiskState::give_up_withheld_writes));
             self.changed.notify();
         }
     }

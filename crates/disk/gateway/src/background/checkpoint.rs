@@ -1,24 +1,23 @@
 //! Write-back. A checkpoint goes: data and inode pages on three hosts, the record committed, the log
 //! trimmed, and only then is anything freed.
 
-use std::cell::{Cell, RefCell};
 use std::rc::Rc;
 use std::time::Duration;
 
+use bytes::Bytes;
 use kelpie_env::sabotage::{Rule, broken, garbled};
-use kelpie_env::{Instant, Rt, Signal, YieldBudget};
-use kelpie_holder::{Space, Terms, Urgency};
-use kelpie_inode::{Action, Folded, Meta, Op, Step, Suspect, Unreadable, fold};
+use kelpie_env::{YieldBudget, yield_now};
+use kelpie_holder::{Space, Terms};
+use kelpie_inode::{Action, Folded, Op, Step, Suspect, Unreadable, fold};
 use kelpie_log::Deposed;
 use kelpie_types::{BLOCK_SIZE, Change, Content, Position};
 
 use crate::background::sweep::free_early;
-use crate::budget::Share;
 use crate::cache::Vintage;
-use crate::io::throttle::weight;
 use crate::ownership::inherit::note_lost_writes;
+use crate::ownership::shedding::Turns;
 use crate::session::Session;
-use crate::state::trickle::Trickle;
+use crate::state::{Base, DiskState, Plan};
 use crate::{Gateway, timeouts};
 
 /// Written blocks stay cached if they came in writes of at most this many.
@@ -27,175 +26,55 @@ const CACHED_WRITE_BLOCKS: usize = 8;
 const CACHE_FILL_RATE: u64 = 8 << 20;
 /// Copying a block into the cache, in the units of a [`YieldBudget`].
 const CACHING_COST: usize = 10;
-
-/// A committed checkpoint.
-pub(crate) struct Base {
-    pub meta: Meta,
-    pub through: Position,
-}
-
-/// A session's last checkpoint, and what decides when the next is made.
-pub(crate) struct Checkpointer {
-    base: RefCell<Rc<Base>>,
-    committed: Signal,
-    is_out_of_space: Cell<bool>,
-    cache_round: Cell<u64>,
-    /// When the oldest record that no checkpoint has taken up was appended, and the newest.
-    dirty_since: Cell<Instant>,
-    last_append: Cell<Instant>,
-    /// Somebody is waiting for a checkpoint that covers this.
-    wanted: Cell<Position>,
-    /// The next checkpoint may be due sooner than was thought.
-    due: Signal,
-    trickle: Trickle,
-}
-
-impl Checkpointer {
-    pub fn new(rt: &Rt, base: Base) -> Self {
-        let now = rt.now();
-        Self {
-            base: RefCell::new(Rc::new(base)),
-            committed: Signal::default(),
-            is_out_of_space: Cell::new(false),
-            cache_round: Cell::new(0),
-            dirty_since: now.into(),
-            last_append: now.into(),
-            wanted: Cell::default(),
-            due: Signal::default(),
-            trickle: Trickle::new(rt.clone()),
-        }
-    }
-
-    pub fn base(&self) -> Rc<Base> {
-        self.base.borrow().clone()
-    }
-
-    /// Whether the last try found too few holders with room.
-    pub fn is_out_of_space(&self) -> bool {
-        self.is_out_of_space.get()
-    }
-
-    /// Takes over what the last session had found, so that a write which fails meanwhile is told the true cause.
-    pub fn succeed(&self, earlier: &Self) {
-        self.is_out_of_space.set(earlier.is_out_of_space() && earlier.base().through == self.base().through);
-    }
-
-    /// It changes when write-back starts to update the clean cache, so that older reads keep out of that.
-    pub fn cache_round(&self) -> u64 {
-        self.cache_round.get()
-    }
-
-    /// Tries `is_met` now and after each checkpoint.
-    pub async fn until(&self, is_met: impl Fn() -> bool) {
-        self.committed.until(|| is_met().then_some(())).await;
-    }
-
-    /// Has it look again whether one is due.
-    pub fn prompt(&self) {
-        self.due.notify();
-    }
-
-    /// For records that only go along with others, and so mustn't keep the disk from going quiet.
-    pub fn without_postponing(&self, append: impl FnOnce()) {
-        let last_append = self.last_append.get();
-        append();
-        self.last_append.set(last_append);
-    }
-
-    pub fn note_append(&self, op: &Op, cost: u64, now: Instant, is_first_in_tail: bool, share: &Share) {
-        let is_due_sooner = self.trickle.note_record(op, cost);
-        self.last_append.set(now);
-        if is_first_in_tail {
-            self.dirty_since.set(now);
-        }
-        if is_due_sooner || is_first_in_tail || share.is_due() {
-            self.due.notify();
-        }
-    }
-}
+/// How many records are copied, or cleaned from the dirty map, between chances for other tasks to run.
+const RECORDS_PER_STEP: usize = 1024;
 
 impl Session {
-    pub fn ask_for_checkpoint(&self, position: Position) {
-        self.checkpointer.wanted.update(|wanted| wanted.max(position));
-        self.checkpointer.prompt();
-    }
-
     /// Waits for a checkpoint that covers `position`, asking for one if need be.
     pub async fn settle(&self, position: Position) -> Result<(), Deposed> {
-        if self.checkpointer.base().through >= position {
+        let is_covered = || (self.state().base().through >= position).then_some(());
+        if is_covered().is_some() {
             return Ok(());
         }
-        self.ask_for_checkpoint(position);
-        self.while_writer(self.checkpointer.until(|| self.checkpointer.base().through >= position)).await
+        self.change(|state| state.ask_for_checkpoint(position));
+        self.while_writer(self.signals.checkpointed.until(is_covered)).await
     }
 
     /// Waits for a checkpoint that covers every change so far.
     pub async fn settle_all(&self) -> Result<(), Deposed> {
-        self.settle(self.tail.last()).await
+        let last = self.state().tail().last();
+        self.settle(last).await
     }
 
     /// Makes checkpoints for as long as the session lasts.
     pub async fn write_back(&self, gateway: &Gateway) {
+        let mut turns = Turns::default();
         loop {
-            let prompted = self.checkpointer.due.notified();
-            match self.checkpoint_time(gateway) {
+            let prompted = self.signals.checkpoint_due.notified();
+            let time = self.state().checkpoint_time(gateway.peers.me(), self.number as u8);
+            match time {
                 None => prompted.await,
                 Some(time) if time > self.rt.now() => drop(self.rt.deadline(time, prompted).await),
-                Some(_) if self.checkpoint(gateway).await.is_err() => return,
+                Some(_) if self.checkpoint(gateway, &mut turns).await.is_err() => return,
                 Some(_) => {}
             }
         }
     }
 
-    fn checkpoint_time(&self, gateway: &Gateway) -> Option<Instant> {
-        let (head, through) = (self.head.borrow(), self.checkpointer.base().through);
-        let is_wanted = self.checkpointer.wanted.get() > through;
-        // Nothing can be cloned from a snapshot, and only this writer can read it, until it is in objects.
-        let has_new_snapshot = head.snapshots.last().is_some_and(|last| last.position > through);
-        if head.is_dead() || (self.writer.is_trimmed() && !is_wanted) {
-            None
-        } else if is_wanted || has_new_snapshot || self.throttle.share.is_due() || self.stager.is_due() {
-            Some(Instant::default())
-        } else if self.checkpointer.trickle.waits_for_round() {
-            Some(
-                self.checkpointer.trickle.next_round(gateway.peers.me(), self.checkpointer.dirty_since.get()),
-            )
-        } else {
-            // Disks that were attached together shouldn't keep writing back together.
-            let age = timeouts::CHECKPOINT_AGE_MAX
-                - timeouts::CHECKPOINT_AGE_MAX * (self.number % 256) as u32 / 1024;
-            Some(
-                (self.checkpointer.last_append.get() + timeouts::CHECKPOINT_QUIET)
-                    .min(self.checkpointer.dirty_since.get() + age),
-            )
-        }
-    }
-
-    async fn checkpoint(&self, gateway: &Gateway) -> Result<(), Deposed> {
-        let loan = if self.tail.is_shed() { Some(Box::pin(self.borrow_memory(gateway)).await) } else { None };
-        let is_in_round = self.checkpointer.trickle.waits_for_round();
-        self.checkpointer.trickle.note_checkpoint();
-        self.store_inode_if_due(
-            self.rt.now() >= self.checkpointer.last_append.get() + timeouts::CHECKPOINT_QUIET,
-        );
-        let through = self.writer.last();
-        self.checkpointer.trickle.clear();
-        self.throttle.begin_checkpoint();
-        self.stager.begin_checkpoint();
-        self.merger.begin_checkpoint();
+    async fn checkpoint(&self, gateway: &Gateway, turns: &mut Turns) -> Result<(), Deposed> {
+        let is_shed = self.state().tail().is_shed();
+        let loan = if is_shed { Some(Box::pin(self.borrow_memory(gateway)).await) } else { None };
+        let Plan { through, is_in_round } = self.change(DiskState::begin_checkpoint);
         self.writer.commit(through).await?;
-        let began = self.rt.now();
-        // Half as long as it took to gather, so that it is done before the next is due.
-        let leisure =
-            ((began - self.checkpointer.dirty_since.replace(began)) / 2).min(timeouts::WRITE_BACK_SPREAD_MAX);
-        let steps = self.tail.steps_to_fold(through).await;
+        let leisure = self.change(DiskState::begin_write_back);
+        let steps = self.steps_to_fold(through).await;
         let store = async |steps: &[Step]| self.store(gateway, steps, through, leisure, is_in_round).await;
         let stored = match loan {
-            Some(_) => Box::pin(self.store_in_turn(gateway, &steps, store)).await,
+            Some(_) => Box::pin(self.store_in_turn(gateway, turns, &steps, store)).await,
             None => store(&steps).await,
         };
         let Some(folded) = stored else {
-            self.checkpointer.trickle.note_failure();
+            self.change(DiskState::note_failed_checkpoint);
             return Ok(());
         };
         self.refresh_cache(gateway, &folded).await;
@@ -203,10 +82,10 @@ impl Session {
         meta.staging_horizon = if broken(Rule::IgnoreStagingHorizon) {
             Position(u64::MAX)
         } else {
-            self.staging_horizon(through)
+            self.state().staging_horizon(through)
         };
         note_lost_writes(&mut meta, &gateway.peers.view(), &steps, &data).await;
-        let spent = self.stager.take_spent(&meta);
+        let spent = self.change(|state| state.take_spent(&meta));
         suspects.extend(spent.iter().map(|spent| Suspect::whole(spent.object)));
         let (has_chores, state) = (meta.has_chores(), meta.to_checkpoint());
         let written = state.len() + inode.iter().map(|change| change.weight()).sum::<usize>();
@@ -217,39 +96,54 @@ impl Session {
         gateway.objects.free_on_stand_ins(strays, through);
         self.sweeper.add(&self.rt, suspects, retired);
         self.move_base(Base { meta, through }, steps, data).await;
-        self.checkpointer.committed.notify();
         Ok(())
+    }
+
+    /// The records up to `through`. Staged ones come without their bytes, which have their checksums already.
+    async fn steps_to_fold(&self, through: Position) -> Vec<Step> {
+        let count = self.state().tail().steps().partition_point(|step| step.position <= through);
+        let copy = |step: &Step| match step.op {
+            Op::Staged { .. } => Step { position: step.position, op: step.op.clone(), body: Bytes::new() },
+            _ => step.clone(),
+        };
+        let mut steps = Vec::with_capacity(count);
+        loop {
+            let end = count.min(steps.len() + RECORDS_PER_STEP);
+            steps.extend(self.state().tail().steps().range(steps.len()..end).map(copy));
+            if end == count {
+                return steps;
+            }
+            yield_now().await;
+        }
     }
 
     /// Lets go of the `steps` that a committed checkpoint covers, and of the `changes` made from them.
     async fn move_base(&self, base: Base, steps: Vec<Step>, changes: Vec<Rc<Change>>) {
-        let (through, count) = (base.through, steps.len());
-        assert!(through <= self.writer.committed(), "only committed records reach objects");
-        self.checkpointer.base.replace(Rc::new(base));
-        let covered = self.tail.trim(through, count);
-        let bytes = covered.iter().map(weight).sum();
-        self.tail.clean_dirty_map().await;
-        let stagings: Vec<_> = self.stager.stagings.borrow_mut().extract_if(|&at, _| at <= through).collect();
+        let covered = self.change(|state| state.move_base(base, steps.len()));
+        self.clean_dirty_map().await;
+        let stagings = self.change(DiskState::take_covered_stagings);
         let mut budget = YieldBudget::default();
         for change in changes {
             budget.spend(1 + change.blocks.len() / 4).await;
         }
-        for (_, staging) in stagings {
+        for staging in stagings {
             budget.spend(1 + staging.blocks() / 4).await;
         }
         for _freed in steps.into_iter().chain(covered) {
             budget.spend(1).await;
         }
-        self.throttle.release(through, bytes);
+        self.change(DiskState::end_checkpoint);
     }
 
-    fn urgency(&self) -> Urgency {
-        if self.throttle.share.is_pressing() {
-            Urgency::Guests
-        } else if self.checkpointer.wanted.get() > self.checkpointer.base().through || self.stager.is_due() {
-            Urgency::Somebody
-        } else {
-            Urgency::Nobody
+    async fn clean_dirty_map(&self) {
+        let mut budget = YieldBudget::default();
+        for _freed in self.change(DiskState::clean_singles) {
+            budget.spend(1).await;
+        }
+        let mut from = 0;
+        while let Some(next) = self.change(|state| state.clean_runs(from, RECORDS_PER_STEP)) {
+            yield_now().await;
+            from = next;
         }
     }
 
@@ -267,7 +161,7 @@ impl Session {
                 return Err(unreadable);
             }
         };
-        self.stager.fill_in(&mut folded.data).await;
+        self.fill_in_staged(&mut folded.data).await;
         if !self.load_inherited(gateway, &mut folded, steps).await {
             return Ok(None);
         }
@@ -283,7 +177,7 @@ impl Session {
         leisure: Duration,
         is_in_round: bool,
     ) -> Option<Folded> {
-        let base = self.checkpointer.base();
+        let base = self.base();
         let mut folded = loop {
             match self.fold_and_load(gateway, &base, steps).await {
                 Ok(Some(folded)) => break folded,
@@ -306,22 +200,21 @@ impl Session {
             })
             || steps.iter().any(|step| matches!(step.op, Op::Zero { .. }));
         let changes = [&folded.data[..], &folded.inode[..]].concat();
-        let stagings = self.stager.stagings.borrow().clone();
+        let stagings = self.state().stagings().clone();
         let terms = Terms {
             stagings: &stagings,
             space: if frees { Space::Reserve } else { Space::Normal },
             leisure,
             is_in_round,
-            urgency: &|| self.urgency(),
-            on_progress: &|progress| self.note_progress(gateway, progress),
+            urgency: &|| self.state().urgency(),
+            on_progress: &|progress| self.change(|state| state.note_progress(progress)),
         };
         if gateway.objects.store(&changes, &terms).await.is_ok() {
-            self.checkpointer.is_out_of_space.set(false);
+            self.change(DiskState::note_stored);
             return Some(folded);
         }
-        if !self.checkpointer.is_out_of_space.replace(true) {
+        if self.change(DiskState::note_out_of_space) {
             tracing::warn!(disk = %base.meta.disk, "write-back has stopped: too few hosts have room");
-            gateway.budget.freed.notify();
         }
         self.writer.give_receipt();
         if frees || has_replaced {
@@ -342,7 +235,7 @@ impl Session {
     /// Brings the clean cache up to the new checkpoint. Until that replaces the old one, the dirty
     /// map still hides these blocks, so this needn't happen in one instant.
     async fn refresh_cache(&self, gateway: &Gateway, folded: &Folded) {
-        self.checkpointer.cache_round.update(|round| round + 1);
+        self.change(DiskState::begin_cache_round);
         let mut budget = YieldBudget::default();
         for change in &folded.data {
             for write in change.blocks.chunk_by(|one, next| one.position == next.position) {

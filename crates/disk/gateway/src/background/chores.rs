@@ -51,16 +51,15 @@ impl Disk {
     pub(crate) async fn do_chores(&self, session: &Session) {
         let (catalog, rt) = (&self.gateway.catalog, self.gateway.rt());
         loop {
-            let with_news =
-                || Some(session.head.borrow()).filter(|head| head.has_news()).map(|head| head.clone());
-            let meta = session.commanded.until(with_news).await;
+            let with_news = || Some(session.head()).filter(|head| head.has_news()).map(|head| head.clone());
+            let meta = session.signals.commanded.until(with_news).await;
             if session.commit_commands().await.is_err() {
                 return;
             }
             if meta.is_dead() {
                 if catalog.bury(self.id, meta.deleted_by(), rt.now() + PATIENCE).await.is_ok() {
                     session.told.buried.set(true);
-                    session.commanded.notify();
+                    session.signals.commanded.notify();
                     return;
                 }
                 continue;
@@ -75,7 +74,7 @@ impl Disk {
                 continue;
             }
             session.told.listed.set(as_of);
-            session.commanded.notify();
+            session.signals.commanded.notify();
             if let Some(parent) = meta.parent.filter(|_| !meta.needs_parent()) {
                 let release = async {
                     // Until a checkpoint covers the change, a replay may still read the parent's pages.
@@ -83,8 +82,8 @@ impl Disk {
                         && self.gateway.release(parent, self.id, rt.now() + PATIENCE).await.is_ok()
                 };
                 // The parent may be long gone, or out of reach. The next command mustn't wait for that.
-                let has_changed = || (session.head.borrow().unlisted != meta.unlisted).then_some(false);
-                if !race(release, session.commanded.until(has_changed)).await {
+                let has_changed = || (session.head().unlisted != meta.unlisted).then_some(false);
+                if !race(release, session.signals.commanded.until(has_changed)).await {
                     rt.sleep(timeouts::CHORES_POLL).await;
                     continue;
                 }
@@ -96,7 +95,7 @@ impl Disk {
     /// Frees the objects and the log of a disk that has its tombstone.
     pub(crate) async fn clear_away(&self, session: &Session) {
         self.gateway.logs.destroy(self.id.into()).await;
-        if session.head.borrow().written {
+        if session.head().written {
             self.gateway.objects.free(vec![Garbage::Disk(self.id)]).await;
         }
     }
@@ -120,7 +119,7 @@ impl Disk {
                 if is_unused() && session.writer.go_home() {
                     let _ = session.tidy().await;
                 }
-                let is_done = !session.head.borrow().has_chores() && session.sweeper.is_idle();
+                let is_done = !session.head().has_chores() && session.sweeper.is_idle();
                 if is_unused() && is_done && session.writer.is_trimmed() {
                     return;
                 }
@@ -134,13 +133,12 @@ impl Session {
     pub(crate) async fn catalog_informed(&self, position: Option<Position>) -> Result<(), Deposed> {
         let is_informed =
             || position.is_none_or(|position| self.told.listed.get() >= position) || self.told.buried.get();
-        self.while_writer(self.commanded.until(|| is_informed().then_some(()))).await
+        self.while_writer(self.signals.commanded.until(|| is_informed().then_some(()))).await
     }
 
     /// Notes in the log that this node's attachment has ended, if the log names one.
     pub(crate) fn detach(&self, gateway: &Gateway) -> Option<Position> {
-        let is_mine =
-            self.head.borrow().attached.is_some_and(|attached| attached.gateway == gateway.peers.me());
+        let is_mine = self.head().attached.is_some_and(|attached| attached.gateway == gateway.peers.me());
         is_mine.then(|| self.append_command(Op::Detach))
     }
 

@@ -8,8 +8,8 @@ use kelpie_inode::{Census, Folded, Op, Proof, Retired, Step, Suspect, slot_runs}
 use kelpie_types::{BlockMask, Content, Map, ObjectId, Pin, Position, Set, Slot};
 
 use crate::audit::garbage;
-use crate::background::checkpoint::Base;
 use crate::session::Session;
+use crate::state::Base;
 use crate::{Gateway, timeouts};
 
 const TRIES: u32 = 3;
@@ -53,10 +53,10 @@ impl Session {
         let sweeper = &self.sweeper;
         loop {
             // Until the clones have been found, a census would spare all that a branch has given up.
-            let is_due = || sweeper.has_backlog() && !self.checkpointer.base().meta.may_lack_holds();
-            self.checkpointer.until(is_due).await;
+            let is_due = || sweeper.has_backlog() && !self.base().meta.may_lack_holds();
+            self.signals.checkpointed.until(|| is_due().then_some(())).await;
             sweeper.sweeping.set(true);
-            let sweep = Sweep { gateway, base: &|| self.checkpointer.base(), spared: None };
+            let sweep = Sweep { gateway, base: &|| self.base(), spared: None };
             sweep.free(sweeper.suspects.take(), &sweeper.retired.take()).await;
             sweeper.sweeping.set(false);
         }

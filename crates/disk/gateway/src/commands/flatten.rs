@@ -8,6 +8,7 @@ use kelpie_log::Deposed;
 use crate::disk::Disk;
 use crate::io::image::BLOCK;
 use crate::session::Session;
+use crate::state::{Admit, Purpose, Record};
 use crate::timeouts;
 
 const PIECE_BLOCKS: u64 = 256;
@@ -26,13 +27,13 @@ impl Disk {
 
     async fn try_flatten(&self, session: &Session) -> Result<Result<(), Unreadable>, Deposed> {
         // Only stored pages say how much they inherit.
-        let has_patches = session.head.borrow().root != session.checkpointer.base().meta.inode.root;
-        if has_patches && session.head.borrow().inherits {
+        let has_patches = session.head().root != session.base().meta.inode.root;
+        if has_patches && session.head().inherits {
             session.append_action(Action::StoreInode);
         }
         session.settle_all().await?;
         session.writer.confirm().await?;
-        let (base, head) = (session.checkpointer.base(), session.head.borrow().clone());
+        let (base, head) = (session.base(), session.head().clone());
         if !head.inherits {
             return session.catalog_informed(head.unlisted).await.map(Ok);
         }
@@ -42,7 +43,7 @@ impl Disk {
         };
         if inherited.is_empty() && session.descends_from(&base.meta) {
             session.append_action(Action::Flattened);
-            let unlisted = session.head.borrow().unlisted;
+            let unlisted = session.head().unlisted;
             return session.catalog_informed(unlisted).await.map(Ok);
         }
         let stop = session.rt.now() + timeouts::FLATTEN_STEP;
@@ -52,20 +53,30 @@ impl Disk {
                 Err(unreadable) => return Ok(Err(unreadable)),
             };
             for blocks in page.layers().filter(|layer| layer.object.disk != self.id).flat_map(pieces) {
-                session.admit(&self.gateway, self.order.arrive(), PIECE_BLOCKS * BLOCK).await?;
+                session.until_memory(&self.gateway, self.order.arrive(), false).await?;
                 // In the guest's order, so that a newer write is read and not overwritten.
                 let turn = self.order.join(None, blocks.clone());
                 turn.reached().await;
                 let (parts, _) = session.read(&self.gateway, blocks.clone(), None).await?;
                 let bytes = (blocks.end - blocks.start) * BLOCK;
-                if !session.claim_room(bytes, None) {
+                let copy = Record::Data { block: blocks.start, bytes: parts.concat().into() };
+                let is_current = session.descends_from(&base.meta);
+                let is_admitted =
+                    session.change(|state| match state.admit_copy(Purpose::Flatten, bytes) {
+                        Admit::Go(permit) => {
+                            permit.append(is_current.then_some(copy));
+                            Ok(true)
+                        }
+                        Admit::Wait(_) => Ok(false),
+                        Admit::Deposed => Err(Deposed),
+                    })?;
+                if !is_admitted {
                     drop(turn);
-                    return session.until_room_in_log(bytes, None).await.map(Ok);
+                    return session.until_log_space(bytes, None).await.map(Ok);
                 }
-                if !session.descends_from(&base.meta) {
+                if !is_current {
                     return Ok(Ok(()));
                 }
-                session.append_blocks(blocks.start, parts.concat().into(), || 0);
                 if session.rt.now() > stop {
                     return Ok(Ok(()));
                 }
@@ -88,7 +99,7 @@ impl Disk {
 impl Session {
     /// Whether the disk has been neither rolled back nor deleted since that checkpoint.
     fn descends_from(&self, checkpoint: &Meta) -> bool {
-        let head = self.head.borrow();
+        let head = self.head();
         head.rolled_back == checkpoint.rolled_back && !head.deleted
     }
 }

@@ -1,8 +1,14 @@
 //! Management commands, carried out by the disk's writer between guest requests.
+//!
+//! One that changes the disk is an *action*, and has three phases: `prepare` does all the waiting, `decide` is a function
+//! of the head, and `commit` appends and answers. Several disks' actions could all be prepared, and then decided at once.
 
 pub(crate) mod claims;
-pub(crate) mod flatten;
+mod commit;
+mod decide;
+mod flatten;
 pub(crate) mod last_rollback;
+mod prepare;
 pub(crate) mod readers;
 pub(crate) mod remote;
 
@@ -10,15 +16,14 @@ use std::rc::Rc;
 
 use kelpie_catalog::Fate;
 use kelpie_env::race;
-use kelpie_inode::{Action, Ancestry, Errand, Op, ReservationChange, Verdict};
-use kelpie_log::{Claim, Deposed};
+use kelpie_inode::{Action, Ancestry, Errand};
+use kelpie_log::Deposed;
 use kelpie_node_api::Refusal;
 use kelpie_types::{LogId, NodeId};
 
-use crate::commands::claims::claim_of_action;
+use self::decide::Proposal;
 use crate::disk::Disk;
-use crate::messages::{Command, Description, Reply, Request, ReservationOutcome, Settle};
-use crate::ownership::handover::Absentee;
+use crate::messages::{Command, Description, Reply, Request, Settle};
 use crate::session::Session;
 use crate::{Gateway, timeouts};
 
@@ -62,17 +67,17 @@ impl Gateway {
                 }
                 Command::Act { ticket, seen, action, objection, .. } => {
                     let new_size = if let Action::Resize { size } = action { Some(size) } else { None };
-                    let reply =
-                        disk.act(&session, ticket, seen, action, objection.map(|boxed| *boxed)).await?;
+                    let objection = objection.map(|boxed| *boxed);
+                    let reply = disk.act(&session, Proposal { ticket, seen, action, objection }).await?;
                     if let (Reply::Done, Some(size)) = (&reply, new_size) {
                         // This may be a repeat, from before a rollback. A node that misses it learns at its next request.
-                        let size = size.min(session.head.borrow().size);
+                        let size = size.min(session.head().size);
                         disk.announce_size(&session, size, false).await;
                     }
                     Ok(reply)
                 }
                 Command::FindLastRollback => {
-                    let reply = match &*session.head.borrow() {
+                    let reply = match &*session.head() {
                         head if head.deleted => Reply::Refused(Refusal::NoSuchDisk),
                         head if head.mirror.is_some() => Reply::Refused(Refusal::IsMirror),
                         head => Reply::RolledBackAt(head.rolled_back),
@@ -84,7 +89,7 @@ impl Gateway {
                     if let Some(refusal) = disk.object_to_reconnect(&session) {
                         return Ok(Reply::Refused(refusal));
                     }
-                    let size = session.head.borrow().size;
+                    let size = session.head().size;
                     session.commit_commands().await?;
                     let silent = disk.announce_size(&session, size, true).await;
                     disk.reconnection_asked.notify();
@@ -122,12 +127,13 @@ impl Disk {
         match *command {
             Command::ReconnectOnce { ticket, seen } => {
                 self.defer_to_gateway(session).await?;
-                let reply = self.act(session, ticket, seen, Errand::Reconnect.record(), None).await?;
+                let proposal = Proposal { ticket, seen, action: Errand::Reconnect.record(), objection: None };
+                let reply = self.act(session, proposal).await?;
                 Ok(Some(reply).filter(|reply| !matches!(reply, Reply::Done)))
             }
             // Its steps may come in any order, so they leave no record.
             Command::FlattenUnlessRenamed { seen } => {
-                let is_late = session.head.borrow().may_have_run_since(Errand::Flatten, seen);
+                let is_late = session.head().may_have_run_since(Errand::Flatten, seen);
                 if is_late {
                     // A writer that has been replaced knows of fewer commands than a fresh ticket does.
                     session.writer.confirm().await?;
@@ -149,17 +155,18 @@ impl Disk {
                 .unwrap_or(Ok(()))?;
         }
         session.writer.confirm().await?;
-        let (mut meta, base) = (session.head.borrow().clone(), session.checkpointer.base());
+        let (mut meta, base) = (session.head().clone(), session.base());
         // The head's ancestry may be of a later snapshot than this inode has seen, and none is always safe.
         (meta.root, meta.inode, meta.ancestry) =
             (base.meta.root, base.meta.inode.clone(), Ancestry::default());
         meta.snapshot_lists.clone_from(&base.meta.snapshot_lists);
-        let pending = session.tail.last();
-        let dirty_slots = if settle == Settle::No { Vec::new() } else { session.tail.dirty().slots() };
-        let is_out_of_space = session.checkpointer.is_out_of_space();
+        let pending = session.state().tail().last();
+        let dirty_slots =
+            if settle == Settle::No { Vec::new() } else { session.state().tail().dirty().slots() };
+        let is_out_of_space = session.state().is_out_of_space();
         let attached_to = self.has_client().then(|| self.gateway.peers.me());
         session.commit_commands().await?;
-        let committed = session.committed_guests();
+        let committed = session.state().committed_guests();
         meta.guests.last_writer = committed.last_writer;
         meta.guests.relay_writes = committed.relay_writes;
         // Else the name would be listed, and taken, for a disk that is said not to exist.
@@ -167,161 +174,5 @@ impl Disk {
             session.catalog_informed(meta.unlisted).await?;
         }
         Ok(Description { meta, settled: base.through, pending, dirty_slots, is_out_of_space, attached_to })
-    }
-
-    async fn act(
-        &self,
-        session: &Session,
-        ticket: u64,
-        seen: u64,
-        action: Action,
-        mut objection: Option<Refusal>,
-    ) -> Result<Reply, Deposed> {
-        let ends_transfer = session.head.borrow().ends_transfer(&action);
-        let needs_vacancy = match &action {
-            Action::Rollback { .. } | Action::Delete { .. } | Action::Mirror(_) => !ends_transfer,
-            Action::Reservation(ReservationChange::Attach(application)) => {
-                !application.force && session.head.borrow().reservation.is_none()
-            }
-            _ => false,
-        };
-        let vet = || session.vet(ticket, seen, &action);
-        // These can't be repeated without end, and may be what lets write-back go on.
-        let deletes = matches!(
-            action,
-            Action::Delete { .. }
-                | Action::DeleteSnapshot { .. }
-                | Action::Reservation(ReservationChange::Detach { .. })
-        );
-        if !(deletes && vet() == Ok(Verdict::Append)) {
-            let claim = match vet() {
-                Ok(Verdict::Append) => claim_of_action(&action),
-                Ok(Verdict::AlreadyDone) => Claim::Free,
-                Err(_) => Claim::Note,
-            };
-            session.admit_command(claim).await?;
-        }
-        let is_due = vet() == Ok(Verdict::Append);
-        let mut cut_off = None;
-        if needs_vacancy && is_due {
-            match self.defer_to_gateway(session).await? {
-                Absentee::CutOff(gateway) | Absentee::Returning(gateway) => cut_off = Some(gateway),
-                // Silence doesn't show that the client has left. An attach takes no more from it than
-                // another connection may, but these would destroy what it has saved.
-                Absentee::Silent(gateway) if !matches!(action, Action::Reservation(_)) => {
-                    let node = self.gateway.peers.view().name_of(gateway);
-                    objection.get_or_insert(Refusal::MayBeInUse { node });
-                }
-                Absentee::Silent(_) | Absentee::None => {}
-            }
-            self.is_vacated().await;
-        }
-        if objection.is_none() && is_due {
-            objection = self.object_to_detach(session, &action).await;
-            objection = objection.or(session.object_for_readers(&self.gateway, &action).await);
-        }
-        // A refusal is logged too, and that of a delete can be repeated without end.
-        let is_in_use = needs_vacancy && (self.has_client() || cut_off.is_some());
-        if deletes && (objection.is_some() || is_in_use) {
-            session.admit_command(Claim::Note).await?;
-        }
-        let barrier = matches!(action, Action::Snapshot { .. }).then(|| self.order.barrier());
-        if let Some(barrier) = &barrier {
-            let _ = session.rt.timeout(timeouts::SNAPSHOT_BARRIER, barrier.reached()).await;
-        }
-        session.writer.confirm().await?;
-        let has_changed_role = ends_transfer != session.head.borrow().ends_transfer(&action);
-        if has_changed_role || (!is_due && vet() == Ok(Verdict::Append)) {
-            // Another command has cleared its way meanwhile, and nobody has asked the disk's gateway.
-            return Box::pin(self.act(session, ticket, seen, action, objection)).await;
-        }
-
-        // Nothing waits from here to the append, so the verdict still holds then.
-        if session.head.borrow().has_forgotten(ticket, seen, &action) {
-            return Ok(Reply::Forgotten);
-        }
-        let rollback = session.head.borrow().rollback_before(ticket, seen, &action);
-        if let Some(rollback) = rollback.filter(|_| objection.is_none()) {
-            session.append_action(rollback);
-        }
-        let user = self.has_client().then(|| self.gateway.peers.me()).or(cut_off);
-        let verdict = match (vet(), objection, user) {
-            (Ok(Verdict::Append), Some(objection), _) => Err(objection),
-            (Ok(Verdict::Append), None, Some(node)) if needs_vacancy => {
-                Err(Refusal::InUse { node: self.gateway.peers.view().name_of(node) })
-            }
-            (verdict, ..) => verdict,
-        };
-        let verdict = session.make_refusal_final(ticket, seen, &action, verdict);
-        let is_about_reservation = matches!(action, Action::Reservation(_));
-        let before = session.head.borrow().reservation.clone();
-        if verdict == Ok(Verdict::Append) {
-            let frees = needs_vacancy || ends_transfer || matches!(action, Action::DeleteSnapshot { .. });
-            let position = session.append_command(Op::act(ticket, action.clone()));
-            // Keepers' checkpoints tell what a node's loss would stop, even when the disk has no writer.
-            if frees || is_about_reservation {
-                session.ask_for_checkpoint(position);
-            }
-            if is_about_reservation || ends_transfer || matches!(action, Action::Relay(_) | Action::Mirror(_))
-            {
-                self.obey_reservation(session);
-            }
-        }
-        drop(barrier);
-        let after = session.head.borrow().reservation.clone();
-        // A refusal, too, rests on what was appended before it.
-        let unlisted = session.head.borrow().unlisted;
-        session.commit_commands().await?;
-        session.catalog_informed(unlisted).await?;
-        Ok(match verdict {
-            Err(refusal) => Reply::Refused(refusal),
-            Ok(_) if is_about_reservation => {
-                Reply::Reservation(Box::new(ReservationOutcome { before, after }))
-            }
-            Ok(_) => Reply::Done,
-        })
-    }
-}
-
-impl Session {
-    fn vet(&self, ticket: u64, seen: u64, action: &Action) -> Result<Verdict, Refusal> {
-        let head = self.head.borrow();
-        let verdict = head.vet(ticket, seen, action)?;
-        match head.limit_passed_by(action, &self.rt.bounds()).filter(|_| verdict == Verdict::Append) {
-            Some((bound, refusal)) => {
-                self.rt.reached(bound);
-                Err(refusal)
-            }
-            None => Ok(verdict),
-        }
-    }
-
-    /// The reason for a refusal may pass, and a copy of the command or an earlier attempt at it may
-    /// still be on its way. So a refusal goes on record, and stops every ticket that was taken before it.
-    fn make_refusal_final(
-        &self,
-        ticket: u64,
-        seen: u64,
-        action: &Action,
-        verdict: Result<Verdict, Refusal>,
-    ) -> Result<Verdict, Refusal> {
-        // It has no ticket, and its reasons never pass.
-        if matches!(action, Action::Relay(_)) {
-            return verdict;
-        }
-        let was_refused = self.head.borrow().has_refused(ticket, seen, action);
-        let is_called_off = self.head.borrow().is_called_off(action, seen);
-        let call_off = self.head.borrow().call_off(action, ticket, seen);
-        match verdict {
-            Ok(Verdict::Append) if was_refused || is_called_off => return Err(Refusal::Superseded),
-            Ok(Verdict::AlreadyDone) if let Some(errand) = call_off => {
-                self.append_command(Op::act(ticket, errand.record()));
-            }
-            // These reasons never pass.
-            Ok(_) | Err(Refusal::Superseded | Refusal::NoSuchDisk) => {}
-            Err(_) if was_refused => {}
-            Err(_) => drop(self.append_command(Op::act(ticket, action.refusal()))),
-        }
-        verdict
     }
 }

@@ -87,9 +87,10 @@ impl Session {
     /// Refuses to delete a mirror's snapshot that somebody has open.
     pub async fn object_for_readers(&self, gateway: &Gateway, action: &Action) -> Option<Refusal> {
         let Action::DeleteSnapshot { name } = action else { return None };
-        self.head.borrow().mirror.as_ref()?;
-        self.rt.sleep(timeouts::LEASE_DISCOVERY.saturating_sub(self.rt.now() - self.began)).await;
-        let (snapshot, readers) = (self.head.borrow().snapshot(name)?.position, self.readers.0.borrow());
+        self.head().mirror.as_ref()?;
+        let began = self.state().began();
+        self.rt.sleep(timeouts::LEASE_DISCOVERY.saturating_sub(self.rt.now() - began)).await;
+        let (snapshot, readers) = (self.head().snapshot(name)?.position, self.readers.0.borrow());
         let reader = readers.values().find(|it| it.snapshot == snapshot && self.rt.now() < it.expires)?;
         Some(Refusal::InUse { node: gateway.peers.view().name_of(reader.node) })
     }

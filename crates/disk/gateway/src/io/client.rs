@@ -95,12 +95,12 @@ impl Disk {
         url: Option<&Url>,
     ) -> Result<Client, Setback> {
         let _arrival = Arrival::begin(self);
-        let changes_url = || url.is_some_and(|url| session.head.borrow().last_url != Some(url.id));
+        let changes_url = || url.is_some_and(|url| session.head().last_url != Some(url.id));
         if url.is_some() {
             self.is_vacated().await;
         }
         let writer = pass.and_then(Pass::writer);
-        let changes_writer = || session.head.borrow().guests.writer != writer;
+        let changes_writer = || session.head().guests.writer != writer;
         if self.attachment().is_none() || changes_writer() || (changes_url() && !self.has_client()) {
             session.admit_command(Claim::Open).await.map_err(|_| Setback::Delay)?;
         }
@@ -108,13 +108,13 @@ impl Disk {
         if session.writer.is_deposed() {
             return Err(Setback::Delay);
         }
-        if session.head.borrow().deleted {
+        if session.head().deleted {
             session.commit_commands().await.map_err(|_| Setback::Delay)?;
             return Err(Setback::Deleted);
         }
         let admission = url
-            .map_or(Ok(()), |url| url.check(&session.head.borrow()).map(drop))
-            .and_then(|()| admit(&session.head.borrow(), pass))
+            .map_or(Ok(()), |url| url.check(&session.head()).map(drop))
+            .and_then(|()| admit(&session.head(), pass))
             .and_then(|()| self.admit_beside_others(url));
         if let Err(refusal) = admission {
             // The reservation that this session knows of may be out of date, or not committed yet.
@@ -126,17 +126,17 @@ impl Disk {
             return Err(Setback::Refused(refusal));
         }
         // A rollback ends an attachment that had no client left.
-        let attached = session.head.borrow().attached.map(|attached| attached.id);
+        let attached = session.head().attached.map(|attached| attached.id);
         if self.attachment().is_some_and(|attachment| Some(attachment.id) != attached) {
             self.fence("the disk was rolled back");
         }
         let Gateway { ledgers, peers, .. } = &*self.gateway;
-        ledgers.note_arrival(peers.rt(), peers.me(), &session.head.borrow(), url.map(|url| url.id));
+        ledgers.note_arrival(peers.rt(), peers.me(), &session.head(), url.map(|url| url.id));
         let part = pass.map(|pass| pass.part);
         let attachment = self.attachment().unwrap_or_else(|| {
             let attachment = Rc::new(Attachment::new(self.gateway.rt(), name));
             session.writer.set_name(name);
-            self.log_attachment(&session.head.borrow(), name);
+            self.log_attachment(&session.head(), name);
             let (gateway, life) = (self.gateway.peers.me(), self.gateway.logs.life());
             let epoch = self.gateway.peers.view().number;
             session.append_command(Op::Attach { id: attachment.id, gateway, life, epoch, part });
@@ -150,13 +150,13 @@ impl Disk {
             // After the attachment's record, so that no URL is ended while its own attachment can be resumed.
             session.append_command(Op::UseUrl { id: url.id });
         }
-        let attached = session.head.borrow().attached.map(|attached| (attached.id, attached.part));
+        let attached = session.head().attached.map(|attached| (attached.id, attached.part));
         assert_eq!(
             attached,
             Some((attachment.id, part)),
             "clients share an attachment only by the same right"
         );
-        let client = Client::new(self.clone(), attachment, &session.head.borrow());
+        let client = Client::new(self.clone(), attachment, &session.head());
         // An attachment that is already in the log needs no commit, and may have ended unnoticed.
         let confirmed = session.commit_commands().await.and(session.writer.confirm().await);
         confirmed.map(|()| client).map_err(|_| Setback::Delay)
@@ -219,7 +219,7 @@ impl Client {
         if let Some(session) = self.disk.session.borrow().as_ref()
             && !self.attachment.fenced.get()
         {
-            self.size.update(|size| size.max(session.committed_size()));
+            self.size.update(|size| size.max(session.state().committed_size()));
         }
         self.size.get()
     }
@@ -229,7 +229,7 @@ impl Client {
     }
 
     fn ledger(&self) -> Rc<Ledger> {
-        let limits = self.disk.session.borrow().as_ref().map(|session| session.head.borrow().limits);
+        let limits = self.disk.session.borrow().as_ref().map(|session| session.head().limits);
         self.attachment.meter.ledger(limits, &self.disk.gateway.ledgers, self.disk.id)
     }
 

@@ -145,7 +145,7 @@ impl<'a> Edges<'a> {
             return;
         };
         let follows_dirty_block =
-            || session.tail.dirty().within(blocks_of(&(byte_before..self.bytes.start))).count() > 0;
+            || session.state().tail().dirty().within(blocks_of(&(byte_before..self.bytes.start))).count() > 0;
         if self.offered.is_none() && !follows_dirty_block() {
             return;
         }

@@ -1,5 +1,6 @@
 //! Guests' requests, from a front end's call to the log, the cache or the holders.
 
+pub(crate) mod backpressure;
 pub(crate) mod client;
 pub(crate) mod coalescing;
 pub(crate) mod deadlines;
@@ -14,6 +15,5 @@ pub(crate) mod read;
 pub(crate) mod read_ahead;
 pub(crate) mod staging;
 pub(crate) mod tail_snapshot;
-pub(crate) mod throttle;
 pub(crate) mod volume;
 pub(crate) mod write;

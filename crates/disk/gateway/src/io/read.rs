@@ -14,13 +14,13 @@ use kelpie_log::Deposed;
 use kelpie_node_api::IoError;
 use kelpie_types::{ObjectId, Position};
 
-use crate::background::checkpoint::Base;
 use crate::cache::Vintage;
 use crate::io::client::Client;
 use crate::io::image::{Gathered, Image, Mapped};
 use crate::session::Session;
+use crate::state::Base;
+use crate::state::NOW;
 use crate::state::dirty::overlay;
-use crate::state::rollback::NOW;
 use crate::{Gateway, timeouts};
 
 /// How much of the dirty map one request for extents copies. A client may have hundreds under way.
@@ -110,7 +110,8 @@ impl Client {
             let session = self.session().await?;
             let confirmed = session.writer.confirm();
             let image = session.image();
-            let dirty: Vec<_> = session.tail.dirty().within(blocks.clone()).take(MAPPED_RUNS_MAX).collect();
+            let dirty: Vec<_> =
+                session.state().tail().dirty().within(blocks.clone()).take(MAPPED_RUNS_MAX).collect();
             let unsaved = dirty.iter().map(|run| run.position).max().unwrap_or_default();
             if session.withholds_from_read(&blocks, Some(self)) {
                 let _ = session.shortage_changed().await;
@@ -145,9 +146,9 @@ impl Session {
             // The dirty map and the checkpoint are looked at in one instant. Holders then serve exactly
             // that version, or nothing.
             let (image, mut gathered, mut unsaved) =
-                (self.image(), Gathered::new(blocks.clone()), self.head.borrow().rolled_back);
+                (self.image(), Gathered::new(blocks.clone()), self.head().rolled_back);
             let mut absent = Vec::new();
-            for run in self.tail.dirty().within(blocks.clone()) {
+            for run in self.state().tail().dirty().within(blocks.clone()) {
                 unsaved = unsaved.max(run.position);
                 if run.absent { absent.push(run) } else { gathered.fill(run.blocks, &run.bytes) }
             }
@@ -156,7 +157,7 @@ impl Session {
                 continue;
             }
             if !absent.is_empty() {
-                if !self.tail.is_shed() {
+                if !self.state().tail().is_shed() {
                     Box::pin(self.until_present(blocks.clone())).await?;
                     continue;
                 }
@@ -174,12 +175,18 @@ impl Session {
         }
     }
 
+    /// The `reader` needn't wait for its own writes.
+    fn withholds_from_read(&self, blocks: &Range<u64>, reader: Option<&Client>) -> bool {
+        self.state()
+            .withholds_from_read(blocks, |serial| reader.is_some_and(|it| it.uncommitted.awaits(serial)))
+    }
+
     /// Tries once to get `blocks` into the clean cache.
     pub(crate) async fn fill_cache(&self, gateway: &Gateway, blocks: Range<u64>) {
         let (image, mut gathered) =
             (LiveImage { is_prefetch: true, ..self.image() }, Gathered::new(blocks.clone()));
         // Write-back may have cached their new contents already, which the old must not replace.
-        self.tail.dirty().within(blocks).for_each(|run| gathered.fill(run.blocks, &run.bytes));
+        self.state().tail().dirty().within(blocks).for_each(|run| gathered.fill(run.blocks, &run.bytes));
         let _ = gateway.gather(&image, &mut gathered).await;
     }
 
@@ -195,9 +202,10 @@ impl Session {
 
     /// The last checkpoint as it is now, to read from.
     fn image(&self) -> LiveImage<'_> {
-        let (base, cache_round) = (self.checkpointer.base(), self.checkpointer.cache_round());
-        let is_rolled_back = self.head.borrow().rolled_back > base.through;
-        let snapshot = if is_rolled_back { self.tail.lineage(NOW).inode.map(Box::new) } else { None };
+        let state = self.state();
+        let (base, cache_round) = (state.base().clone(), state.cache_round());
+        let is_rolled_back = state.head().rolled_back > base.through;
+        let snapshot = if is_rolled_back { state.tail().lineage(NOW).inode.map(Box::new) } else { None };
         LiveImage { session: self, base, is_rolled_back, snapshot, cache_round, is_prefetch: false }
     }
 }
@@ -235,6 +243,6 @@ impl Image for LiveImage<'_> {
     }
 
     fn is_current(&self) -> bool {
-        self.session.checkpointer.cache_round() == self.cache_round
+        self.session.state().cache_round() == self.cache_round
     }
 }

@@ -17,7 +17,7 @@ use crate::Gateway;
 use crate::io::image::{Gathered, Mapped};
 use crate::io::order::overlap;
 use crate::session::Session;
-use crate::state::dirty::{DirtyMap, overlay};
+use crate::state::dirty::{DirtyMap, Run, overlay};
 
 #[derive(Clone, Serialize, Deserialize)]
 pub(crate) struct ReadSnapshot {
@@ -92,16 +92,16 @@ impl Session {
     async fn read_snapshot(&self, gateway: &Gateway, request: &ReadSnapshot) -> Option<SnapshotReply> {
         let &ReadSnapshot { position, created, ref blocks, wanted, .. } = request;
         let find = |meta: &Meta| meta.snapshot_taken(position, created).map(|it| (it.root, it.size));
-        if let Some((root, _)) = find(&self.checkpointer.base().meta) {
+        if let Some((root, _)) = find(&self.base().meta) {
             return Some(SnapshotReply::Stored(root));
         }
-        let end = find(&self.head.borrow())?.1.div_ceil(BLOCK_SIZE as u64);
+        let end = find(&self.head())?.1.div_ceil(BLOCK_SIZE as u64);
         if blocks.end > end || position > self.writer.committed() {
             return None;
         }
         let (inode, steps) = self.image_at(position, blocks);
         let mut dirty = DirtyMap::default();
-        for run in steps.iter().filter_map(|step| self.tail.run_of(step)) {
+        for run in steps.iter().filter_map(Run::of) {
             dirty.insert(run.part(run.blocks.start.max(blocks.start)..run.blocks.end.min(blocks.end)));
         }
         if wanted == Wanted::Extents {
@@ -119,9 +119,10 @@ impl Session {
 
     /// What `blocks` were made of at a position in the tail: a stored inode, and the records that lie over it.
     fn image_at(&self, position: Position, blocks: &Range<u64>) -> (Inode, Vec<Step>) {
-        let (lineage, tail) = (self.tail.lineage(position), self.tail.steps());
+        let state = self.state();
+        let lineage = state.tail().lineage(position);
         let touches = |step: &&Step| step.blocks().is_some_and(|it| !it.is_empty() && overlap(&it, blocks));
-        let steps = lineage.steps(&tail).filter(touches).cloned().collect();
-        (lineage.inode.unwrap_or_else(|| self.checkpointer.base().meta.inode.clone()), steps)
+        let steps = lineage.steps(state.tail().steps()).filter(touches).cloned().collect();
+        (lineage.inode.unwrap_or_else(|| state.base().meta.inode.clone()), steps)
     }
 }

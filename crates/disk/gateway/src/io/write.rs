@@ -8,9 +8,9 @@ use std::rc::{Rc, Weak};
 use bytes::Bytes;
 use futures::future::{join, try_join};
 use kelpie_env::{Instant, Wait};
-use kelpie_inode::Op;
 use kelpie_node_api::IoError;
-use kelpie_types::{BLOCK_SIZE, Position};
+use kelpie_types::Position;
+use smallvec::SmallVec;
 
 use crate::disk::Disk;
 use crate::io::client::Client;
@@ -19,10 +19,9 @@ use crate::io::image::{BLOCK, blocks_of};
 use crate::io::order::{Sequel, Turn, overlap};
 use crate::io::staging::Piece;
 use crate::session::Session;
+use crate::state::{Admit, DiskState, GuestChange, Lack, Receipt, Record, Standing};
 use crate::timeouts;
 
-/// Longer writes are split, so that no record holds up a connection for long.
-const RECORD_BYTES: usize = 256 << 10;
 /// Up to this many whole blocks' bytes are copied, so that a write's edges needn't be records of their own.
 const COPIED_BYTES_MAX: usize = 128 << 10;
 
@@ -113,7 +112,7 @@ impl Drop for Awaited<'_> {
         uncommitted.0.borrow_mut().remove(index.expect("it is listed until now"));
         attachment.awaited_writes.update(|count| count - 1);
         if attachment.awaited_writes.get() == 0 && !attachment.fenced.get() {
-            disk.live_session().inspect(|session| session.give_up_withheld_writes());
+            disk.live_session().inspect(|session| session.change(DiskState::give_up_withheld_writes));
         }
     }
 }
@@ -215,31 +214,36 @@ impl<'a> Blocks<'a> {
         (self.pieces, self.is_tail_staged) = (None, false);
     }
 
-    /// Returns the last position.
-    fn append_to(self, session: &Session, serial: impl Fn() -> u64) -> Position {
-        let first = self.whole.start - u64::from(self.head.block().is_some());
-        if let Some(sequel) = self.tail.sequel() {
-            sequel.upgrade().expect("a write that has failed is never appended").note_logged(session.number);
-        }
+    /// They are appended in this order.
+    fn records(&self) -> SmallVec<[Record; 1]> {
+        let (whole, mut records) = (self.whole.clone(), SmallVec::new());
+        let first = whole.start - u64::from(self.head.block().is_some());
         let is_in_parts = self.parts().iter().filter(|part| !part.is_empty()).count() > 1;
         if is_in_parts && self.pieces.is_none() && self.is_short() {
-            return session.append_blocks(first, self.parts().concat().into(), serial);
+            records.push(Record::Data { block: first, bytes: self.parts().concat().into() });
+            return records;
         }
-        let Self { head, whole, middle, tail, pieces, is_tail_staged } = self;
-        let mut last = Position::ZERO;
-        for (block, bytes) in [(first, head.block()), (whole.end, tail.block().filter(|_| !is_tail_staged))] {
-            last = bytes.map_or(last, |bytes| session.append_blocks(block, bytes.clone(), &serial));
+        let tail = self.tail.block().filter(|_| !self.is_tail_staged);
+        for (block, bytes) in [(first, self.head.block()), (whole.end, tail)] {
+            records.extend(bytes.map(|bytes| Record::Data { block, bytes: bytes.clone() }));
         }
-        match pieces {
-            Some(pieces) => session.append_pieces(pieces, serial),
-            None if whole.is_empty() => last,
-            None if middle.is_empty() => {
-                let op = Op::Zero { serial: serial(), block: whole.start, count: whole.end - whole.start };
-                session.append(op, Bytes::new())
-            }
-            None => session.append_blocks(whole.start, middle, serial),
+        match &self.pieces {
+            Some(pieces) => records.extend(pieces.iter().map(Piece::record)),
+            None if whole.is_empty() => {}
+            None if self.middle.is_empty() => records.push(Record::Zeros(whole)),
+            None => records.push(Record::Data { block: whole.start, bytes: self.middle.clone() }),
         }
+        records
     }
+}
+
+/// What came of one try at appending a write.
+enum Attempt {
+    Appended(Receipt),
+    Lacks(Lack),
+    /// What its edges were filled out from no longer holds.
+    StaleEdges,
+    Deposed,
 }
 
 impl Client {
@@ -291,55 +295,63 @@ impl Client {
         }
         turn.reached().await;
         // A write that is withheld in part may be made again whole, so no trim passes it on any of its blocks.
-        let trimmed =
+        let passing =
             matches!(data, Data::Zeros).then(|| blocks_of(bytes)).filter(|it| !self.uncommitted.touch(it));
-        let session = loop {
-            let session = self
-                .session_with_room(turn.arrival(), data.size(), blocks.size() as u64, trimmed.as_ref())
-                .await?;
-            if blocks.head.holds(self, &session) && blocks.tail.holds(self, &session) {
-                break session;
-            }
-            Box::pin(blocks.complete(&edges)).await?;
-        };
-        // Another session's checkpoints know nothing of the pieces, and may have declared them dead.
-        if !stager.as_ref().is_some_and(|stager| Rc::ptr_eq(stager, &session)) {
-            blocks.forget_pieces();
-        }
-
-        // Nothing waits from here to the last append, so no snapshot can fall between its records.
-        let attached = session.head.borrow().attached.map(|attached| attached.id);
-        assert_eq!(attached, Some(self.attachment.id), "only the attachment that the log names may write");
-        let (given, sequel) = (Cell::new(None), blocks.tail.sequel().cloned());
-        let last = blocks.append_to(&session, || {
-            let serial = self.attachment.next_serial(&session);
-            given.update(|so_far| Some((so_far.map_or(serial, |(first, _)| first), serial)));
-            serial
-        });
-        let serials =
-            given.get().map(|(first, last)| first..=last).expect("each write has a record of its own");
-        Ok((session, last, Appended { serials, blocks: blocks_of(bytes), sequel }))
-    }
-
-    /// A session that may take `bytes` more, and whose keepers may take the `logged` bytes.
-    async fn session_with_room(
-        &self,
-        arrival: u64,
-        bytes: u64,
-        logged: u64,
-        trimmed: Option<&Range<u64>>,
-    ) -> Result<Rc<Session>, IoError> {
+        let (passing, is_trim, mut has_waited) = (passing.as_ref(), data.size() == 0, false);
         loop {
             let session = self.session().await?;
-            if Wait::Commit.during(session.until_room_in_log(logged, trimmed)).await.is_ok()
-                && Wait::DirtyMemory.during(session.admit(&self.disk.gateway, arrival, bytes)).await.is_ok()
-                && !session.writer.is_deposed()
-                && !self.attachment.fenced.get()
-                && session.claim_room(logged, trimmed)
-            {
-                return Ok(session);
+            // Another session's checkpoints know nothing of the pieces, and may have declared them dead.
+            if !stager.as_ref().is_some_and(|stager| Rc::ptr_eq(stager, &session)) {
+                blocks.forget_pieces();
+            }
+            let change =
+                GuestChange { attachment: &self.attachment, logged: blocks.size() as u64, is_trim, passing };
+            let standing =
+                session.memory_lines.standing(turn.arrival(), is_trim, std::mem::take(&mut has_waited));
+            match self.try_append(&session, &blocks, &change, standing) {
+                Attempt::Appended(Receipt { last, serials }) => {
+                    let sequel = blocks.tail.sequel().cloned();
+                    return Ok((session, last, Appended { serials, blocks: blocks_of(bytes), sequel }));
+                }
+                Attempt::Lacks(Lack::LogSpace) => {
+                    let _ =
+                        Wait::Commit.during(Box::pin(session.until_log_space(change.logged, passing))).await;
+                }
+                Attempt::Lacks(Lack::Memory) => {
+                    let memory = Box::pin(session.until_memory(&self.disk.gateway, turn.arrival(), is_trim));
+                    has_waited = Wait::DirtyMemory.during(memory).await.is_ok();
+                }
+                Attempt::StaleEdges => Box::pin(blocks.complete(&edges)).await?,
+                Attempt::Deposed => {}
             }
         }
+    }
+
+    /// The one step of a write that changes the disk.
+    fn try_append(
+        &self,
+        session: &Session,
+        blocks: &Blocks,
+        change: &GuestChange,
+        standing: Standing,
+    ) -> Attempt {
+        let edges_hold = blocks.head.holds(self, session) && blocks.tail.holds(self, session);
+        session.change(|state| match state.admit(change, standing) {
+            Admit::Go(permit) if edges_hold => {
+                if let Some(sequel) = blocks.tail.sequel() {
+                    sequel
+                        .upgrade()
+                        .expect("a write that has failed is never appended")
+                        .note_logged(session.number);
+                }
+                Attempt::Appended(
+                    permit.append(blocks.records()).expect("each write has a record of its own"),
+                )
+            }
+            Admit::Go(_) => Attempt::StaleEdges,
+            Admit::Wait(lack) => Attempt::Lacks(lack),
+            Admit::Deposed => Attempt::Deposed,
+        })
     }
 
     /// Waits until what was appended at `position` is committed, in that session or a later one.
@@ -349,8 +361,20 @@ impl Client {
             session = self.session_without_withheld().await?;
             position = session.writer.last();
         }
-        self.relay_writes.update(|count| count.max(session.committed_guests().relay_writes));
+        self.relay_writes.update(|count| count.max(session.state().committed_guests().relay_writes));
         Ok(())
+    }
+
+    /// A session of this attachment that withholds no writes.
+    async fn session_without_withheld(&self) -> Result<Rc<Session>, IoError> {
+        loop {
+            // This fails once the attachment has ended, which is the other way for them to go.
+            let session = self.session().await?;
+            if !session.state().withholds_writes() {
+                return Ok(session);
+            }
+            let _ = Box::pin(session.shortage_changed()).await;
+        }
     }
 
     /// Every answered write is saved, so this only tells a client that is known to have been replaced.
@@ -359,34 +383,14 @@ impl Client {
     }
 }
 
-impl Session {
-    /// Appends whole blocks from `block` on, and returns the last position.
-    pub(crate) fn append_blocks(
-        &self,
-        mut block: u64,
-        mut bytes: Bytes,
-        serial: impl Fn() -> u64,
-    ) -> Position {
-        loop {
-            let part = bytes.split_to(bytes.len().min(RECORD_BYTES));
-            let op = Op::Write { serial: serial(), block };
-            block += (part.len() / BLOCK_SIZE) as u64;
-            let position = self.append(op, part);
-            if bytes.is_empty() {
-                return position;
-            }
-        }
-    }
-}
-
 impl Disk {
     pub fn lacks_space(&self) -> bool {
         let session = self.session.borrow();
         session.as_ref().is_some_and(|session| {
-            session.checkpointer.is_out_of_space()
+            session.state().is_out_of_space()
                 || session.writer.lacks_room()
-                || session.is_short_of_room()
-                || (session.tail.is_shed() && self.gateway.budget.do_loans_lack_room())
+                || session.state().is_short_of_log_space()
+                || (session.state().tail().is_shed() && self.gateway.budget.do_loans_lack_room())
         }) || self
             .writes
             .abandoned_at

@@ -39,11 +39,11 @@ impl Session {
     /// Gives new holds to the clones whose holds were in lost records. Until then the disk frees nothing that it had.
     /// It never returns.
     pub async fn recover_holds(&self, gateway: &Gateway) {
-        while self.head.borrow().may_lack_holds() {
-            let commands = self.head.borrow().recent.count();
+        while self.head().may_lack_holds() {
+            let commands = self.head().recent.count();
             let found = self.clones_without_holds(gateway).await;
             // A clone that let go meanwhile would never do so again.
-            match found.filter(|_| self.head.borrow().recent.count() == commands) {
+            match found.filter(|_| self.head().recent.count() == commands) {
                 Some(clones) => {
                     for clone in clones.into_iter().filter(|&clone| !self.has_hold_for(clone)) {
                         self.append_action(Action::RecoverHold { clone });
@@ -57,12 +57,12 @@ impl Session {
     }
 
     fn has_hold_for(&self, clone: DiskId) -> bool {
-        self.head.borrow().snapshots.iter().any(|it| it.holds.contains(&clone))
+        self.head().snapshots.iter().any(|it| it.holds.contains(&clone))
     }
 
     async fn clones_without_holds(&self, gateway: &Gateway) -> Option<Vec<DiskId>> {
-        let (disk, mut found) = (self.head.borrow().disk, Vec::new());
-        let follows_loss = self.head.borrow().branches.lost_holds == LostHolds::OfAnyClones;
+        let (disk, mut found) = (self.head().disk, Vec::new());
+        let follows_loss = self.head().branches.lost_holds == LostHolds::OfAnyClones;
         let clones = match follows_loss {
             true => gateway.clones_of(disk).await?,
             false => gateway.node()?.listed_clones(disk).await?,

@@ -64,7 +64,7 @@ impl Disk {
 
     async fn invite_gateway(&self, session: &Session, time: Duration) -> Result<Absentee, Deposed> {
         let (peers, rt) = (&self.gateway.peers, self.gateway.rt());
-        let elsewhere = || session.head.borrow().attached.filter(|attached| attached.gateway != peers.me());
+        let elsewhere = || session.head().attached.filter(|attached| attached.gateway != peers.me());
         while let Some(attached) = elsewhere() {
             let (gateway, question) =
                 (attached.gateway, Reclaim { disk: self.id, attachment: attached.id, time });
@@ -180,7 +180,7 @@ impl Gateway {
         }
         let Some(session) = disk.live_session() else { return Yielded::Gone };
         let outcome = async {
-            let attached = session.head.borrow().attached.map(|attached| attached.id);
+            let attached = session.head().attached.map(|attached| attached.id);
             if request.resuming.is_some_and(|id| attached != Some(id)) {
                 // The asker ends its attachment on this word, so it mustn't come from a stale session.
                 session.writer.confirm().await?;

@@ -34,7 +34,7 @@ impl Session {
         let lacking = changes.iter_mut().filter(|change| change.blocks.iter().any(is_reference));
         let loads = stream::iter(lacking).map(async |change| {
             let is_loaded = gateway.objects.load_staged(Rc::make_mut(change), &were_promoted).await;
-            self.tail.supply(change.object.slot, &change.blocks);
+            self.change(|state| state.supply(change.object.slot, &change.blocks));
             is_loaded
         });
         loads.buffer_unordered(LOADS_AT_ONCE).fold(true, async |all, is_loaded| all && is_loaded).await
@@ -43,22 +43,23 @@ impl Session {
     /// Fetches what reads lack of the inherited writes among `steps`, which can't be folded. The inode may be gone
     /// for good, and reads of the tail need none.
     pub(crate) async fn load_inherited_for_reads(&self, gateway: &Gateway, steps: &[Step]) {
-        if self.tail.is_shed() {
+        if self.state().tail().is_shed() {
             return;
         }
-        let disk = self.head.borrow().disk;
+        let disk = self.head().disk;
         let inherited = steps.iter().filter_map(|step| Some((step, step.inherited_staging(disk)?)));
         let loads = stream::iter(inherited).map(async |(step, staged)| {
-            let mut blocks = absent_blocks(&self.tail.dirty(), step, staged.slot);
-            gateway.objects.load_unplaced(staged, &mut blocks, &self.tail.were_promoted).await;
-            self.tail.supply(staged.slot, &blocks);
+            let mut blocks = absent_blocks(self.state().tail().dirty(), step, staged.slot);
+            gateway.objects.load_unplaced(staged, &mut blocks, &self.were_promoted).await;
+            self.change(|state| state.supply(staged.slot, &blocks));
         });
         loads.buffer_unordered(LOADS_AT_ONCE).count().await;
     }
 
     /// Waits until none of `blocks` lacks the bytes of an inherited write. Write-back is fetching them.
     pub(crate) async fn until_present(&self, blocks: Range<u64>) -> Result<(), Deposed> {
-        self.while_writer(self.tail.until_present(blocks)).await
+        let are_present = || self.state().tail().dirty().within(blocks.clone()).all(|run| !run.absent);
+        self.while_writer(self.signals.supplied.until(|| are_present().then_some(()))).await
     }
 }
 
@@ -78,14 +79,6 @@ pub(crate) fn absent_blocks(dirty: &DirtyMap, step: &Step, slot: Slot) -> Vec<Bl
     };
     let runs = dirty.within(blocks.clone()).filter(|run| run.absent && run.position == step.position);
     runs.flat_map(|run| run.blocks).map(reference).collect()
-}
-
-pub(crate) fn supply(dirty: &mut DirtyMap, slot: Slot, blocks: &[Block]) {
-    for block in blocks {
-        if let Content::Data(data) = &block.content {
-            dirty.supply(slot.block(block.index), block.position, &data.bytes);
-        }
-    }
 }
 
 /// Lists the staged writes among `steps` that `changes` have damaged blocks for. Earlier ones are forgotten once a

@@ -4,16 +4,15 @@
 //! tail is **shed**: its bytes stay with the keepers, or with the holders if they were staged. A read fetches what it
 //! needs, and each try at write-back fetches all of it, a few disks at a time.
 
-use std::cell::Cell;
-
 use bytes::Bytes;
 use kelpie_env::race;
 use kelpie_inode::{Folded, Op, Step};
 use kelpie_types::BLOCK_SIZE;
 
 use crate::budget::Loan;
-use crate::ownership::inherit::{absent_blocks, supply};
+use crate::ownership::inherit::absent_blocks;
 use crate::session::Session;
+use crate::state::data_bytes;
 use crate::state::dirty::{DirtyMap, Run};
 use crate::{Gateway, timeouts};
 
@@ -21,15 +20,10 @@ const DOUBLINGS_MAX: u32 = 7;
 /// After finding no room, it waits for this many times [`timeouts::WRITE_BACK_RETRY`], unless there is a new record, which may free some.
 const RESTS: u32 = 16;
 
+/// A session's tries at writing its shed tail back.
 #[derive(Default)]
-pub(crate) struct Shedding {
-    turns_lost: Cell<u32>,
-}
-
-/// How many bytes the record writes.
-pub(crate) fn data_bytes(step: &Step) -> u64 {
-    let written = step.blocks().filter(|_| !matches!(step.op, Op::Zero { .. }));
-    written.map_or(0, |blocks| (blocks.end - blocks.start) * BLOCK_SIZE as u64)
+pub(crate) struct Turns {
+    lost: u32,
 }
 
 pub(crate) fn shed(step: &mut Step) {
@@ -58,8 +52,11 @@ impl Session {
         let mut positions = Vec::from_iter(runs.iter().filter(|run| run.absent).map(|run| run.position));
         positions.sort_unstable();
         positions.dedup();
-        let steps = positions.into_iter().map(|at| self.tail.step_at(at)).collect::<Option<Vec<_>>>()?;
-        let (disk, mut dirty) = (self.head.borrow().disk, DirtyMap::default());
+        let steps = positions
+            .into_iter()
+            .map(|at| self.state().tail().step_at(at).cloned())
+            .collect::<Option<Vec<_>>>()?;
+        let (disk, mut dirty) = (self.head().disk, DirtyMap::default());
         runs.into_iter().for_each(|run| dirty.insert(run));
         // A block each may be wanted of many long records, so only a batch of those is in memory at a time.
         for batch in gateway.peers.batches(&steps, |step| data_bytes(step) as usize) {
@@ -69,8 +66,8 @@ impl Session {
                 }
                 if let Some(staged) = step.inherited_staging(disk) {
                     let mut absent = absent_blocks(&dirty, &step, staged.slot);
-                    gateway.objects.load_unplaced(staged, &mut absent, &self.tail.were_promoted).await;
-                    supply(&mut dirty, staged.slot, &absent);
+                    gateway.objects.load_unplaced(staged, &mut absent, &self.were_promoted).await;
+                    dirty.supply_blocks(staged.slot, &absent);
                 }
             }
         }
@@ -79,17 +76,21 @@ impl Session {
 
     /// Waits for the memory to write a shed tail back.
     pub(crate) async fn borrow_memory<'a>(&self, gateway: &'a Gateway) -> Loan<'a> {
-        let last = self.tail.last();
-        for _ in (0..RESTS).take_while(|_| self.checkpointer.is_out_of_space() && self.tail.last() == last) {
+        let last = self.state().tail().last();
+        for _ in
+            (0..RESTS).take_while(|_| self.state().is_out_of_space() && self.state().tail().last() == last)
+        {
             self.rt.sleep(timeouts::WRITE_BACK_RETRY).await;
         }
-        gateway.budget.lend(self.throttle.share.shed()).await
+        let bytes = self.state().share().shed();
+        gateway.budget.lend(bytes).await
     }
 
     /// Gives `store` the `steps` with their bodies. It may wait for holders without end, and others need the memory.
     pub(crate) async fn store_in_turn(
         &self,
         gateway: &Gateway,
+        turns: &mut Turns,
         steps: &[Step],
         store: impl AsyncFnOnce(&[Step]) -> Option<Folded>,
     ) -> Option<Folded> {
@@ -105,11 +106,11 @@ impl Session {
             folded
         };
         let giving_way = async {
-            self.rt.sleep(timeouts::LOAN_TURN * (1 << self.shedding.turns_lost.get())).await;
+            self.rt.sleep(timeouts::LOAN_TURN * (1 << turns.lost)).await;
             while !gateway.budget.has_borrowers_waiting() {
                 self.rt.sleep(timeouts::WRITE_BACK_RETRY).await;
             }
-            self.shedding.turns_lost.update(|count| (count + 1).min(DOUBLINGS_MAX));
+            turns.lost = (turns.lost + 1).min(DOUBLINGS_MAX);
             None
         };
         race(work, giving_way).await

@@ -11,9 +11,9 @@ use kelpie_log::{Payload, Replay, Stopped, Unreplayable, Writer};
 use kelpie_node_api::Refusal;
 use kelpie_types::{DiskId, Position, Recent, codec};
 
-use crate::background::checkpoint::Base;
 use crate::disk::Disk;
 use crate::messages::{Command, Reply};
+use crate::state::Base;
 use crate::{Gateway, timeouts};
 
 /// The least `disk_seen` of a ticket for a stopped disk. No disk has had so many commands, so a ticket that was

@@ -79,9 +79,10 @@ impl Disk {
         }
         let session = Box::pin(self.begin_session(takeover)).await?;
         let previous = self.session.replace(Some(session.clone()));
-        previous.iter().for_each(|previous| session.checkpointer.succeed(&previous.checkpointer));
+        previous.iter().for_each(|previous| session.change(|state| state.succeed(&previous.state())));
         if let Some(attachment) = self.attachment()
-            && !previous.is_some_and(|previous| attachment.resume(&previous, &session))
+            && !previous
+                .is_some_and(|previous| session.change(|state| state.resume(&attachment, &previous.state())))
         {
             self.fence("the attachment was ended, or lost writes, while another node had the log");
         }
@@ -112,7 +113,7 @@ impl Disk {
         branch_if_due(&self.gateway, &writer, &mut replay).await.map_err(|_| TakeoverError::Unavailable)?;
         let session = match Contents::load(self.id, replay, &self.gateway).await {
             Some(Ok(contents)) => {
-                let earlier = self.session.borrow().as_ref().map_or(0, |it| it.throttle.share.held());
+                let earlier = self.session.borrow().as_ref().map_or(0, |it| it.state().share().held());
                 Session::new(&self.gateway, writer, contents, earlier).await
             }
             None => {
@@ -142,14 +143,14 @@ impl Disk {
         let ending = race(Box::pin(self.do_chores(&session)), self.until_idle(&session));
         let work = race(work, Box::pin(session.recover_holds(&self.gateway)));
         let work = race(work, Box::pin(session.merge_layers(&self.gateway)));
-        let shortage = join(self.await_room(&session), self.abandon_refused_records(&session));
+        let shortage = join(self.await_log_space(&session), self.abandon_refused_records(&session));
         let work = race(work, Box::pin(shortage.map(drop)));
         race(session.writer.deposed(), race(ending, work)).await;
         session.writer.close().await;
         if session.told.buried.get() {
             self.clear_away(&session).await;
         }
-        if session.has_abandoned() {
+        if session.state().has_abandoned() {
             // At once, since only this node's takeover knows what can be left out.
             let _ = self.acquire().await;
         }

@@ -64,7 +64,7 @@ impl Disk {
         let Action::Reservation(ReservationChange::Detach { node, force: false }) = action else {
             return None;
         };
-        let held = session.head.borrow().reservation.clone()?;
+        let held = session.head().reservation.clone()?;
         let part = held.part_at(node)?;
         // A migration leaves a stopped QEMU at one of its two nodes. At the only one, that is the VM's own.
         let token = (!held.is_migrating()).then_some(part.token);
@@ -109,7 +109,7 @@ impl Disk {
 
     /// Follows the append of a change at once, so that no write of an ended attachment comes after it.
     pub(crate) fn obey_reservation(&self, session: &Session) {
-        let attached = session.head.borrow().attached.map(|attached| attached.id);
+        let attached = session.head().attached.map(|attached| attached.id);
         if self.attachment().is_some_and(|attachment| Some(attachment.id) != attached) {
             self.fence("an operator ended its attachment");
         }

@@ -50,8 +50,8 @@ impl Disk {
         asks_to_reconnect: bool,
     ) -> Option<String> {
         let (peers, view) = (&self.gateway.peers, self.gateway.peers.view());
-        let held = session.head.borrow().reservation.clone()?;
-        let attached = session.head.borrow().attached.and_then(|it| it.part).filter(|_| self.has_client());
+        let held = session.head().reservation.clone()?;
+        let attached = session.head().attached.and_then(|it| it.part).filter(|_| self.has_client());
         let tell = async |part: &Part| {
             let node = view.named(&part.node)?.id;
             let news = HasGrown { disk: self.id, part: part.id, size, asks_to_reconnect };
@@ -67,7 +67,7 @@ impl Disk {
     /// A destination's QEMU keeps the size that it was first told, and fails whatever its guest asks for beyond that.
     /// Hanging up doesn't help, since it notices that only once the guest is running there.
     pub(crate) fn object_to_reconnect(&self, session: &Session) -> Option<Refusal> {
-        let head = session.head.borrow();
+        let head = session.head();
         let [from, to] = &head.reservation.as_ref()?.parts[..] else { return None };
         let may_be_on_its_way = !from.is_ended && !matches!(to.socket, Some(Socket::Vhost(_)));
         may_be_on_its_way.then(|| Refusal::Migrating { from: from.node.clone(), to: to.node.clone() })

@@ -170,7 +170,7 @@ impl Gateway {
     fn counterpart(self: &Rc<Self>, disk: DiskId, pass: Pass) -> Option<Rc<Router>> {
         let disk = self.disk(disk);
         let session = disk.live_session()?;
-        let head = session.head.borrow();
+        let head = session.head();
         pass.find(&head)?;
         disk.connection(|own| own.find(&head).is_some())
     }

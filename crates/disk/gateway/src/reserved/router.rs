@@ -299,7 +299,7 @@ impl Router {
     async fn take_up(&self, client: Client) -> Result<(), Error> {
         let session = client.session().await.map_err(|_| Error::Unavailable)?;
         {
-            let head = session.head.borrow();
+            let head = session.head();
             // A change that isn't committed yet is no reason for a final answer.
             let (reservation, part) = self.pass.find(&head).ok_or(Error::Unavailable)?;
             if !self.is_open.get() {
@@ -327,7 +327,7 @@ impl Router {
             }
         }
         // It covers the last attachment's writes that are now found to have landed.
-        self.note_relay_writes(session.committed_guests().relay_writes);
+        self.note_relay_writes(session.state().committed_guests().relay_writes);
         self.writer.set(None);
         self.attachment.replace(Some(client.attachment.clone()));
         self.direct.replace(Some(Rc::new(Direct::live(self.disk.gateway.clone(), client, self.outage))));

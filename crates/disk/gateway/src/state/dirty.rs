@@ -4,7 +4,8 @@ use std::collections::BTreeMap;
 use std::ops::{Bound, Range, RangeInclusive};
 
 use bytes::Bytes;
-use kelpie_types::{BLOCK_SIZE, Map, Position, Slot};
+use kelpie_inode::Step;
+use kelpie_types::{BLOCK_SIZE, Block, Content, Map, Position, Slot};
 use smallvec::SmallVec;
 
 /// A stretch of blocks changed by one record.
@@ -20,6 +21,16 @@ pub(crate) struct Run {
 }
 
 impl Run {
+    /// What the record does to the dirty map, if it is a write or a trim.
+    pub fn of(step: &Step) -> Option<Self> {
+        Some(Self {
+            blocks: step.blocks()?,
+            position: step.position,
+            absent: step.lacks_bytes(),
+            bytes: step.body.clone(),
+        })
+    }
+
     pub fn part(&self, blocks: Range<u64>) -> Self {
         let offset = |block: u64| (block - self.blocks.start) as usize * BLOCK_SIZE;
         let bytes = if self.bytes.is_empty() {
@@ -111,6 +122,15 @@ impl DirtyMap {
         let absent = self.within(block..block + 1).find(|run| run.absent && run.position == position);
         if let Some(run) = absent {
             self.insert(Run { absent: false, bytes: bytes.clone(), ..run });
+        }
+    }
+
+    /// [`Self::supply`] for those of a slot's `blocks` that have data.
+    pub fn supply_blocks(&mut self, slot: Slot, blocks: &[Block]) {
+        for block in blocks {
+            if let Content::Data(data) = &block.content {
+                self.supply(slot.block(block.index), block.position, &data.bytes);
+            }
         }
     }
 

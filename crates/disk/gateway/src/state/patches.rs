@@ -7,8 +7,7 @@
 use kelpie_inode::{Action, Op, Step};
 use kelpie_types::{BLOCK_SIZE, BLOCKS_PER_OBJECT};
 
-use crate::ownership::shedding::data_bytes;
-use crate::session::Session;
+use super::{DiskState, data_bytes};
 
 /// Patches up to this size cost less than any rewriting would.
 const ALWAYS_KEPT: u64 = BLOCK_SIZE as u64;
@@ -21,14 +20,13 @@ const REWRITE_BYTES_MAX: u64 = 16 << 20;
 const BYTES_PER_WRITE: u64 = 16;
 const BYTES_PER_TRIM: u64 = 160;
 
-impl Session {
+impl DiskState {
     /// Called as a checkpoint begins. If the disk `is_quiet`, this may be its last for some time, and the next
     /// lone write shouldn't be left with the bill.
-    pub(crate) fn store_inode_if_due(&self, is_quiet: bool) {
-        let base = self.checkpointer.base();
-        let inode = &base.meta.inode;
+    pub(super) fn store_inode_if_due(&mut self, is_quiet: bool) {
+        let inode = &self.base.meta.inode;
         let (mut patches, mut data) = (inode.patch_bytes(), 0);
-        for step in self.tail.steps().iter() {
+        for step in self.tail.steps() {
             if matches!(step.op.action(), Some(Action::StoreInode)) {
                 // An earlier try at this checkpoint has seen to everything so far.
                 patches = 0;

@@ -3,37 +3,42 @@
 //! The head's may be those of a record that is then abandoned. A write could then land beyond the real end. And a relay
 //! refuses its guest if it later finds another writer or a lower count, although nothing was written or lost.
 
-use std::cell::RefCell;
 use std::collections::VecDeque;
 
 use kelpie_inode::{Guests, Meta};
 use kelpie_types::Position;
 
-use crate::session::Session;
+use super::DiskState;
 
 /// What the records that may not be committed have changed.
 #[derive(Default)]
-pub(crate) struct Provisional {
+pub(super) struct Provisional {
     growths: Changes<u64>,
     guests: Changes<Guests>,
 }
 
 /// Each record that changed a value, with the value before it.
 #[derive(Default)]
-struct Changes<T>(RefCell<VecDeque<(Position, T)>>);
+struct Changes<T>(VecDeque<(Position, T)>);
 
-impl<T> Changes<T> {
-    fn after(&self, committed: Position) -> std::cell::RefMut<'_, VecDeque<(Position, T)>> {
-        let mut changes = self.0.borrow_mut();
-        while changes.pop_front_if(|(position, _)| *position <= committed).is_some() {}
-        changes
+impl<T: Copy> Changes<T> {
+    fn push(&mut self, position: Position, before: T, committed: Position) {
+        while self.0.pop_front_if(|(position, _)| *position <= committed).is_some() {}
+        self.0.push_back((position, before));
+    }
+
+    /// The values before each uncommitted change, oldest first.
+    fn after(&self, committed: Position) -> impl Iterator<Item = T> {
+        self.0
+            .range(self.0.partition_point(|&(position, _)| position <= committed)..)
+            .map(|&(_, before)| before)
     }
 }
 
 impl Provisional {
     /// Notes what `change` does to the head, for the record at `position`.
     pub fn watch(
-        &self,
+        &mut self,
         head: &mut Meta,
         position: Position,
         committed: Position,
@@ -42,22 +47,20 @@ impl Provisional {
         let (size, guests) = (head.size, head.guests);
         change(head);
         if head.size > size {
-            self.growths.after(committed).push_back((position, size));
+            self.growths.push(position, size, committed);
         }
         if head.guests != guests {
-            self.guests.after(committed).push_back((position, guests));
+            self.guests.push(position, guests, committed);
         }
     }
 }
 
-impl Session {
+impl DiskState {
     pub fn committed_size(&self) -> u64 {
-        let growths = self.provisional.growths.after(self.writer.committed());
-        growths.iter().map(|&(_, before)| before).fold(self.head.borrow().size, u64::min)
+        self.provisional.growths.after(self.log.committed()).fold(self.head.size, u64::min)
     }
 
-    pub(crate) fn committed_guests(&self) -> Guests {
-        let changes = self.provisional.guests.after(self.writer.committed());
-        changes.front().map_or_else(|| self.head.borrow().guests, |&(_, before)| before)
+    pub fn committed_guests(&self) -> Guests {
+        self.provisional.guests.after(self.log.committed()).next().unwrap_or(self.head.guests)
     }
 }

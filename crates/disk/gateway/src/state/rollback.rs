@@ -10,7 +10,7 @@ use kelpie_types::{ObjectId, Position};
 
 pub(crate) const NOW: Position = Position(u64::MAX);
 
-pub(crate) struct Rollback {
+pub(super) struct Rollback {
     pub position: Position,
     /// The position of the snapshot that it went back to, and that one's root.
     pub snapshot: Position,
@@ -27,7 +27,7 @@ pub(crate) struct Lineage {
 
 impl Lineage {
     /// Follows the `rollbacks` of a tail from the end of `tail` back to its start.
-    pub fn trace(rollbacks: &[Rollback], tail: Range<Position>) -> Self {
+    pub(super) fn trace(rollbacks: &[Rollback], tail: Range<Position>) -> Self {
         let (mut stretches, mut end) = (Vec::new(), tail.end);
         for rollback in rollbacks.iter().rev() {
             if rollback.position < end {

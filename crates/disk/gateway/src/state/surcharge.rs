@@ -11,8 +11,7 @@ use futures::FutureExt;
 use kelpie_inode::{Action, BLOCKS_PER_PAGE, Inode, Layer, Op, Step, page_of, slot_runs};
 use kelpie_types::{BLOCK_SIZE, BLOCKS_PER_OBJECT, Position, Set, Slot};
 
-use crate::background::checkpoint::Base;
-use crate::cache::Cache;
+use super::Base;
 use crate::inode_cache::InodeCache;
 
 /// A trimmed block's entries in the fold, in the change, and in the messages that carry that.
@@ -30,7 +29,7 @@ const ROOT_COST: u64 = 2 * COPIES_OF_A_PAGE * BLOCK_SIZE as u64;
 const FREE_PAGE_BYTES: u64 = 1 << 20;
 
 #[derive(Default)]
-pub(crate) struct Surcharges {
+pub(super) struct Surcharges {
     /// Of the records in the tail that have one.
     owed: VecDeque<(Position, u64)>,
     /// The pages that are already paid for, since the inode was last due to be stored.
@@ -43,12 +42,11 @@ pub(crate) struct Surcharges {
 
 impl Surcharges {
     /// Works out the record's surcharge, which is owed until a checkpoint covers it.
-    pub fn charge(&mut self, step: &Step, base: &Base, rolled_back: Position, cache: &Cache) -> u64 {
+    pub fn charge(&mut self, step: &Step, base: &Base, rolled_back: Position, cache: &InodeCache) -> u64 {
         let inode = (rolled_back <= base.through).then_some(&base.meta.inode);
         let cost = match (step.blocks(), step.op.action()) {
             (Some(blocks), _) => {
-                let edits =
-                    split_by_page(blocks).map(|blocks| self.edit(&step.op, blocks, inode, &cache.inodes));
+                let edits = split_by_page(blocks).map(|blocks| self.edit(&step.op, blocks, inode, cache));
                 edits.sum::<u64>() + SLOT_COST * whole_slots_trimmed(step)
             }
             // The pages that earlier checkpoints have patched are rewritten now. Those that are edited after
@@ -69,6 +67,10 @@ impl Surcharges {
     pub fn begin_checkpoint(&mut self) {
         self.edited = Set::default();
         self.page_bytes = 0;
+    }
+
+    pub fn owed(&self) -> u64 {
+        self.owed.iter().map(|(_, cost)| cost).sum()
     }
 
     /// Gives the sum for the records up to `through`, which is no longer owed.

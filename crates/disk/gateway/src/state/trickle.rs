@@ -4,7 +4,6 @@
 //! would pay more for checkpoints than for writes. Such a disk waits for its node's next round instead, in which
 //! one message to each holder carries the blocks of them all. Its writes are on three keepers meanwhile.
 
-use std::cell::Cell;
 use std::time::Duration;
 
 use kelpie_env::{Instant, Rt};
@@ -15,15 +14,15 @@ use kelpie_types::NodeId;
 const TAIL_BYTES_MAX: u64 = 1 << 20;
 
 /// Whether one disk's writes only trickle in.
-pub(crate) struct Trickle {
+pub(super) struct Trickle {
     rt: Rt,
     /// In a row. It takes a few, so that a lone write is still written back at once, and leaves its log empty.
-    small_checkpoints: Cell<u32>,
-    last_checkpoint: Cell<Instant>,
+    small_checkpoints: u32,
+    last_checkpoint: Instant,
     /// Of the records that no checkpoint has taken up.
-    bytes: Cell<u64>,
+    bytes: u64,
     /// One of them shouldn't wait. Trims and commands free space, and recovery doesn't repair staged writes.
-    has_other_record: Cell<bool>,
+    has_other_record: bool,
 }
 
 impl Trickle {
@@ -33,38 +32,39 @@ impl Trickle {
     }
 
     /// Says whether this record ends the wait for the next round.
-    pub fn note_record(&self, op: &Op, weight: u64) -> bool {
+    pub fn note_record(&mut self, op: &Op, weight: u64) -> bool {
         let was_waiting = self.waits_for_round();
-        self.bytes.update(|bytes| bytes + weight);
-        self.has_other_record.update(|has| has || !matches!(op, Op::Write { .. }));
+        self.bytes += weight;
+        self.has_other_record |= !matches!(op, Op::Write { .. });
         was_waiting && !self.waits_for_round()
     }
 
     fn is_small(&self) -> bool {
-        !self.has_other_record.get() && (1..=TAIL_BYTES_MAX).contains(&self.bytes.get())
+        !self.has_other_record && (1..=TAIL_BYTES_MAX).contains(&self.bytes)
     }
 
     pub fn waits_for_round(&self) -> bool {
-        self.is_small() && self.small_checkpoints.get() >= self.rt.bounds().small_checkpoints
+        self.is_small() && self.small_checkpoints >= self.rt.bounds().small_checkpoints
     }
 
     /// Called as a checkpoint begins. The writer may then add records of its own, until [`clear`](Self::clear).
-    pub fn note_checkpoint(&self) {
+    pub fn note_checkpoint(&mut self) {
         let now = self.rt.now();
-        let follows_closely = now - self.last_checkpoint.replace(now) < 3 * self.rt.bounds().write_back_round;
-        let earlier = if follows_closely { self.small_checkpoints.get() } else { 0 };
-        self.small_checkpoints.set(if self.is_small() { earlier.saturating_add(1) } else { 0 });
+        let follows_closely =
+            now - std::mem::replace(&mut self.last_checkpoint, now) < 3 * self.rt.bounds().write_back_round;
+        let earlier = if follows_closely { self.small_checkpoints } else { 0 };
+        self.small_checkpoints = if self.is_small() { earlier.saturating_add(1) } else { 0 };
     }
 
     /// A checkpoint has taken up all the records so far.
-    pub fn clear(&self) {
-        self.bytes.set(0);
-        self.has_other_record.set(false);
+    pub fn clear(&mut self) {
+        self.bytes = 0;
+        self.has_other_record = false;
     }
 
     /// That checkpoint has failed, and must be tried again soon.
-    pub fn note_failure(&self) {
-        self.has_other_record.set(true);
+    pub fn note_failure(&mut self) {
+        self.has_other_record = true;
     }
 
     /// The first of the node's rounds after `time`. Nodes that have started together don't have theirs together.

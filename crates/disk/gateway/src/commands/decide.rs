@@ -1,0 +1,78 @@
+//! An action's verdict, from the head of the log. Nothing here waits or changes the disk.
+
+use kelpie_env::Rt;
+use kelpie_inode::{Action, Meta, Op, Verdict};
+use kelpie_node_api::Refusal;
+
+/// An operator's action, with its ticket.
+pub(super) struct Proposal {
+    pub ticket: u64,
+    pub seen: u64,
+    pub action: Action,
+    /// A reason to refuse it that the log doesn't show.
+    pub objection: Option<Refusal>,
+}
+
+/// What the waits for an action were chosen by.
+#[derive(Clone, Copy)]
+pub(super) struct Assumptions {
+    pub ends_transfer: bool,
+    /// It is refused while the disk has a client.
+    pub needs_vacancy: bool,
+    /// The log had nothing against it.
+    pub is_due: bool,
+}
+
+pub(super) struct Decision {
+    pub verdict: Result<Verdict, Refusal>,
+    /// What the log is to get: the action, or a note that stops its ticket.
+    pub record: Option<Op>,
+}
+
+impl Proposal {
+    /// By the log alone.
+    pub fn vet(&self, head: &Meta, rt: &Rt) -> Result<Verdict, Refusal> {
+        let verdict = head.vet(self.ticket, self.seen, &self.action)?;
+        match head.limit_passed_by(&self.action, &rt.bounds()).filter(|_| verdict == Verdict::Append) {
+            Some((bound, refusal)) => {
+                rt.reached(bound);
+                Err(refusal)
+            }
+            None => Ok(verdict),
+        }
+    }
+
+    /// Whether another command has cleared its way meanwhile, so that nobody has asked the disk's gateway.
+    pub fn needs_preparing_again(&self, assumed: Assumptions, head: &Meta, rt: &Rt) -> bool {
+        assumed.ends_transfer != head.ends_transfer(&self.action)
+            || (!assumed.is_due && self.vet(head, rt) == Ok(Verdict::Append))
+    }
+
+    /// `in_use` is the refusal for a disk that has a client, if the action needs it to have none.
+    ///
+    /// The reason for a refusal may pass, and a copy of the command or an earlier attempt at it may
+    /// still be on its way. So a refusal goes on record, and stops every ticket that was taken before it.
+    pub fn decide(&self, in_use: Option<Refusal>, head: &Meta, rt: &Rt) -> Decision {
+        let &Self { ticket, seen, ref action, ref objection } = self;
+        let mut verdict = match (self.vet(head, rt), objection.clone().or(in_use)) {
+            (Ok(Verdict::Append), Some(objection)) => Err(objection),
+            (verdict, _) => verdict,
+        };
+        // A relay's has no ticket, and its reasons never pass.
+        let has_ticket = !matches!(action, Action::Relay(_));
+        let was_refused = || head.has_refused(ticket, seen, action);
+        let recorded = match verdict {
+            Ok(Verdict::Append) if has_ticket && (was_refused() || head.is_called_off(action, seen)) => {
+                verdict = Err(Refusal::Superseded);
+                None
+            }
+            Ok(Verdict::Append) => Some(action.clone()),
+            _ if !has_ticket => None,
+            Ok(Verdict::AlreadyDone) => head.call_off(action, ticket, seen).map(|errand| errand.record()),
+            // These reasons never pass.
+            Err(Refusal::Superseded | Refusal::NoSuchDisk) => None,
+            Err(_) => (!was_refused()).then(|| action.refusal()),
+        };
+        Decision { verdict, record: recorded.map(|action| Op::act(ticket, action)) }
+    }
+}
