@@ -57,6 +57,9 @@ Runs of 60 s.
 | `busy-gateway` | 0.3.0 | 19,800 | 99 | 4,020 | 209 | 0 |
 | | now | 15,600 | 132 | 1,060 | 33 | 0 |
 
+**A miss.** A debug build of a later commit was offered 30,000 a second for 40 s, and carried 10,700. It had no error, and a quiet p99 of 49.8 ms. But its longest wait, 1,340 ms, was 13 times the mean.
+Nearer the limit, more disks are served at once, which lowers the mean, while a full queue still waits its four turns. So "ten times the mean" has little margin, and doesn't hold at every load.
+
 **The price** is 5% of the overloaded rate on the rig, and 21% in `busy-gateway`. Short turns make small messages, which is the likely reason.
 
 Nobody takes turns until the other disks have 256 requests under way, so ordinary load pays two counters. Three runs each, alternately, show no difference beyond the noise:
