@@ -107,6 +107,38 @@ fn a_fixed_vhd_is_not_taken_for_the_container_that_its_guest_wrote() {
     }
 }
 
+/// Bug 3200.
+#[test]
+fn packed_does_not_choose_between_a_header_and_a_footer() {
+    let rig = Rig::with_small_image();
+    for (inner, format) in [("qemu-img convert -O qcow2 raw inner", "qcow2"), ("tar -cf inner raw", "tar")] {
+        let recipe = format!(
+            "{inner}; truncate -s 4M inner; qemu-img convert -f raw -O vpc -o subformat=fixed,force_size=on inner image"
+        );
+        rig.refuses(&recipe, "packed", &format!("`--format {format}` or `--format vhd`"));
+        rig.imports_as("vhd", "inner");
+    }
+}
+
+/// Bug 3201. A bare `--format raw` would make a disk of the compressed bytes.
+#[test]
+fn advice_to_take_a_disk_as_raw_keeps_the_layers_around_it() {
+    let rig = Rig::with_small_image();
+    for (inner, format) in [
+        ("printf 'PK\\3\\4' | cat - raw >inner; truncate -s 1M inner", "gz"),
+        ("qemu-img convert -O vpc raw vhd; tail -c 512 vhd | cat raw - >inner", "gz"),
+        ("cp raw inner", "vhd.gz"),
+        ("tar -cf inner raw vhd", "tar.gz"),
+        ("gzip <raw | cat - raw >inner; truncate -s 1M inner", "gz.gz"),
+        ("gzip <raw >inner; truncate -s 1M inner; cat raw >>inner", "gz.gz"),
+    ] {
+        rig.shell(0, &format!("{inner}; gzip <inner >image"));
+        let said = rig.shell(1, &format!("kelpie disk import image a --format {format}"));
+        assert!(said.contains("`--format raw.gzip`"), "{inner}: {said}");
+        rig.imports_as("raw.gzip", "inner");
+    }
+}
+
 /// Bug 1782.
 #[test]
 fn an_export_is_refused_a_name_that_an_import_would_unpack() {

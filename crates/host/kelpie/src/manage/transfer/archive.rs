@@ -20,7 +20,8 @@ const VOLUME_LABEL: u8 = b'V';
 const LINE_LENGTH_MAX: u64 = 21;
 
 /// Gives the disk with its name. No name in the archive is ever used as a path, and its links are passed over.
-pub fn only_disk_in(head: &[u8], mut stream: impl Read) -> Result<(String, File), ImageError> {
+pub fn only_disk_in(head: &[u8], mut stream: impl Read, outer: &str) -> Result<(String, File), ImageError> {
+    let not_one_disk = |has| ImageError::NotOneDisk { has, outer: outer.into() };
     // A label's header has no size, which the library requires.
     let first = head.get(..BLOCK_SIZE).map(tar::Header::from_byte_slice);
     if first.is_some_and(|header| header.entry_type().as_byte() == VOLUME_LABEL) {
@@ -42,7 +43,7 @@ pub fn only_disk_in(head: &[u8], mut stream: impl Read) -> Result<(String, File)
             manifest = String::from_utf8_lossy(&head).into_owned();
         } else if sparse.size.is_some() || may_be_disk(&name, &head) {
             if disk.is_some() {
-                return Err(ImageError::NotOneDisk("several disks or other files"));
+                return Err(not_one_disk("several disks or other files"));
             }
             let stored = spool(head.chain(entry))?;
             if stored.metadata()?.len() != size {
@@ -54,7 +55,7 @@ pub fn only_disk_in(head: &[u8], mut stream: impl Read) -> Result<(String, File)
     }
     // An outer layer has its checksum at its end.
     io::copy(&mut archive.into_inner(), &mut io::sink())?;
-    let (name, disk) = disk.ok_or(ImageError::NotOneDisk("no disk"))?;
+    let (name, disk) = disk.ok_or_else(|| not_one_disk("no disk"))?;
     check_manifest(&manifest, &names, &name, &disk)?;
     Ok((name, disk))
 }

@@ -14,6 +14,8 @@ type Input = BufReader<Box<dyn Read + Send>>;
 pub struct Decompressor {
     compression: Compression,
     member: Option<Member>,
+    /// The flag that would take its input as the disk.
+    raw_flag: String,
 }
 
 enum Member {
@@ -57,18 +59,19 @@ impl Member {
 }
 
 impl Decompressor {
-    pub fn new(compression: Compression, stream: Box<dyn Read + Send>) -> io::Result<Self> {
+    pub fn new(compression: Compression, stream: Box<dyn Read + Send>, outer: &str) -> io::Result<Self> {
         let input = BufReader::with_capacity(kelpie_http_api::CHUNK_SIZE, stream);
-        Ok(Self { compression, member: Some(Member::begin(compression, input)?) })
+        let raw_flag = format!("`--format raw{outer}`");
+        Ok(Self { compression, member: Some(Member::begin(compression, input)?), raw_flag })
     }
 }
 
 impl Read for Decompressor {
     fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
-        let name = self.compression.name();
+        let (name, raw_flag) = (self.compression.name(), &self.raw_flag);
         while let Some(member) = &mut self.member {
             let length = member.decoder().read(buffer).map_err(|error| {
-                let advice = "If it is a raw disk that only begins like that, give `--format raw`";
+                let advice = format!("If it is a raw disk that only begins like that, give {raw_flag}");
                 io::Error::new(error.kind(), format!("it can't be unpacked as {name}: {error}. {advice}"))
             })?;
             if length > 0 || buffer.is_empty() {
@@ -79,7 +82,7 @@ impl Read for Decompressor {
             if rest.fill_buf()?.first().is_some_and(|&byte| byte != 0) {
                 self.member = Some(Member::begin(self.compression, rest)?);
             } else {
-                io::copy(&mut OnlyZeros(rest), &mut io::sink())?;
+                io::copy(&mut OnlyZeros { rest, raw_flag }, &mut io::sink())?;
             }
         }
         Ok(0)
@@ -87,16 +90,20 @@ impl Read for Decompressor {
 }
 
 /// Data after zeros may be the members that follow a zeroed one, so it is never left out.
-struct OnlyZeros(Input);
+struct OnlyZeros<'a> {
+    rest: Input,
+    raw_flag: &'a str,
+}
 
-impl Read for OnlyZeros {
+impl Read for OnlyZeros<'_> {
     fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
-        let length = self.0.read(buffer)?;
+        let length = self.rest.read(buffer)?;
         if buffer[..length].iter().all(|&byte| byte == 0) {
             return Ok(length);
         }
-        Err(io::Error::other(
-            "other data follows its compressed data, so it is damaged, or is a raw disk, for which give `--format raw`",
-        ))
+        Err(io::Error::other(format!(
+            "other data follows its compressed data, so it is damaged, or is a raw disk, for which give {}",
+            self.raw_flag
+        )))
     }
 }

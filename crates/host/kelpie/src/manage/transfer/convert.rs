@@ -15,7 +15,7 @@ use super::archive::only_disk_in;
 use super::compressed::Decompressor;
 use super::format::{Container, Format, HEAD_SIZE};
 use super::layers::{Layer, Layers};
-use super::raw::{has_footer, read_end};
+use super::raw::ends_as_fixed_vhd;
 use super::{extent, nonzero_ranges};
 
 /// As in a compressed archive of a compressed container.
@@ -23,26 +23,33 @@ const LAYERS_MAX: usize = 4;
 /// The exit statuses of `qemu-img check` for a clean image, one that only leaks room, and a format that has no check.
 const CHECK_FINDS_NO_DAMAGE: [i32; 3] = [0, 3, 63];
 
+/// Advice on `--format` has the suffixes of the layers that were taken off, or it would import those as the disk.
 #[derive(Debug, thiserror::Error)]
 pub enum ImageError {
     #[error(transparent)]
     Read(#[from] io::Error),
-    #[error("it is {0}. Unpack or convert it first, or give `--format raw` to take its bytes as they are")]
-    Unsupported(&'static str),
+    #[error(
+        "it is {what}. Unpack or convert it first, or give `--format raw{outer}` to take its bytes as they are"
+    )]
+    Unsupported { what: &'static str, outer: String },
     #[error(
         "it is a {0} image that needs other files, which are never opened. If you trust it, make one file of it with `qemu-img convert`"
     )]
     NeedsOtherFiles(Container),
     #[error(
-        "it is a tar or ova archive with {0}. Unpack it, and import one disk. If it is a raw disk, give `--format raw`"
+        "it is a tar or ova archive with {has}. Unpack it, and import one disk. If it is a raw disk, give `--format raw{outer}`"
     )]
-    NotOneDisk(&'static str),
+    NotOneDisk { has: &'static str, outer: String },
     #[error("it is a {0} image whose end is missing")]
     Truncated(Container),
     #[error(
         "it looks like {format}, but a guest can write those bytes to a raw disk. If it is {format}, give `--format {format}{outer}`. If it is a raw disk, such as an export, give `--format raw{outer}`"
     )]
     Ambiguous { format: &'static str, outer: String },
+    #[error(
+        "it begins like {0} and ends like a fixed vhd, and a guest can write either inside the other. Give `--format {0}` or `--format vhd`"
+    )]
+    TwoFormats(&'static str),
     #[error(
         "its name or `--format` says {said}, but it looks like {found}. Fetch it again, or if it is {found}, give `--format {found}{outer}`"
     )]
@@ -53,16 +60,16 @@ pub enum ImageError {
     NoSize,
     #[error("it has {length} bytes{}, and `--size` says {stated}", if length > stated { " or more" } else { ", so its end is missing" })]
     WrongSize { length: u64, stated: u64 },
-    #[error("it has no vhd footer, so its end is missing. If it is a raw disk, give `--format raw`")]
-    NoFooter,
+    #[error("it has no vhd footer, so its end is missing. If it is a raw disk, give `--format raw{outer}`")]
+    NoFooter { outer: String },
     #[error(
         "it is an ova archive whose manifest {0}. Fetch it again, or unpack it and import the disk by itself"
     )]
     Manifest(String),
     #[error(
-        "it ends with the footer of a vhd image of another kind or size, so it is damaged. If it is a raw disk, give `--format raw`"
+        "it ends with the footer of a vhd image of another kind or size, so it is damaged. If it is a raw disk, give `--format raw{outer}`"
     )]
-    WrongFooter,
+    WrongFooter { outer: String },
     #[error(
         "it has {length} bytes, and its {by} says {stated}, so its end is missing. If it is meant to be so, import it from a plain file with `--format raw`"
     )]
@@ -89,9 +96,19 @@ pub enum Content {
     /// They came out of a container, or are said to be raw.
     Certain,
     /// A footer follows them.
-    FixedVhd,
-    /// Nobody has said. With it are the suffixes of the layers around them.
+    FixedVhd(String),
+    /// Nobody has said.
     Presumed(String),
+}
+
+impl Content {
+    /// The suffixes of the layers around them, for a refusal's advice. Those that are certain are never refused so.
+    pub fn outer(&self) -> &str {
+        match self {
+            Self::Certain => "",
+            Self::FixedVhd(outer) | Self::Presumed(outer) => outer,
+        }
+    }
 }
 
 /// Not /tmp, which is often in memory.
@@ -135,26 +152,37 @@ impl Source {
             (head, self) = self.peek()?;
             let format = Format::of(&head);
             let found = format.name();
-            self = match (layers.take_outermost(), format) {
+            let layer = layers.take_outermost();
+            // A fixed VHD begins with its guest's bytes, so only the end shows that a header is the maker's.
+            let has_header = matches!(format, Format::Compressed(_) | Format::Tar | Format::Container(_));
+            if layer == Some(Layer::Packed) && has_header && format != VHD {
+                let file = self.into_file()?;
+                if ends_as_fixed_vhd(&file)? {
+                    return Err(ImageError::TwoFormats(found));
+                }
+                self = Self::File(file);
+            }
+            self = match (layer, format) {
                 (Some(Layer::Raw), _) => return Ok((self, Content::Certain)),
                 (None, Format::Raw) => return Ok((self, Content::Presumed(outer))),
                 // A fixed one begins with its guest's bytes.
-                (Some(Layer::Named(VHD)), _) if format != VHD => return Ok((self, Content::FixedVhd)),
-                (Some(Layer::Packed), Format::Raw) => return Ok((self, Content::FixedVhd)),
+                (Some(Layer::Named(VHD)), _) if format != VHD => return Ok((self, Content::FixedVhd(outer))),
+                (Some(Layer::Packed), Format::Raw) => return Ok((self, Content::FixedVhd(outer))),
                 (_, Format::Text) => {
-                    return Err(ImageError::Unsupported("text or a web page, such as a download's error"));
+                    let what = "text or a web page, such as a download's error";
+                    return Err(ImageError::Unsupported { what, outer });
                 }
-                (_, Format::Unsupported(what)) => return Err(ImageError::Unsupported(what)),
+                (_, Format::Unsupported(what)) => return Err(ImageError::Unsupported { what, outer }),
                 (None, _) => return Err(ImageError::Ambiguous { format: found, outer }),
                 (Some(Layer::Named(said)), _) if said != format => {
                     return Err(ImageError::NotAsSaid { said: said.name(), found, outer });
                 }
                 (Some(_), Format::Raw) => unreachable!("no layer is named raw"),
                 (Some(_), Format::Compressed(compression)) => {
-                    Self::Stream(Box::new(Decompressor::new(compression, self.into_stream())?))
+                    Self::Stream(Box::new(Decompressor::new(compression, self.into_stream(), &outer)?))
                 }
                 (Some(_), Format::Tar) => {
-                    let (name, disk) = only_disk_in(&head, self.into_stream())?;
+                    let (name, disk) = only_disk_in(&head, self.into_stream(), &outer)?;
                     if layers.is_empty() {
                         layers = Layers::of_name(Path::new(&name));
                     }
@@ -162,10 +190,9 @@ impl Source {
                 }
                 (Some(_), Format::Container(container)) => {
                     let file = self.into_file()?;
-                    let (length, tail) = read_end(&file)?;
                     // The footer is the maker's, and what looks like a header may be the guest's.
-                    if format == VHD && matches!(has_footer(&tail, length), Ok(true)) {
-                        return Ok((Self::File(file), Content::FixedVhd));
+                    if format == VHD && ends_as_fixed_vhd(&file)? {
+                        return Ok((Self::File(file), Content::FixedVhd(outer)));
                     } else if container.needs_other_files(&head) {
                         return Err(ImageError::NeedsOtherFiles(container));
                     }

@@ -138,7 +138,8 @@ impl Stream {
         let is_last = self.bytes.fill_buf()?.is_empty();
         if is_last {
             let footer = footer_size(&self.content, &self.tail, offset + chunk.len() as u64)?;
-            chunk.truncate(chunk.len().checked_sub(footer as usize).ok_or(ImageError::WrongFooter)?);
+            let is_torn = || ImageError::WrongFooter { outer: self.content.outer().into() };
+            chunk.truncate(chunk.len().checked_sub(footer as usize).ok_or_else(is_torn)?);
             check_length(&self.head, offset + chunk.len() as u64)?;
         }
         let end = offset + chunk.len() as u64;
@@ -171,7 +172,7 @@ impl Image {
             (head, Source::Stream(bytes)) => {
                 // A compressor ends its stream properly though its own input has failed, so that proves no length.
                 let shows_length =
-                    is_packed && (content == Content::FixedVhd || stated_length(&head).is_some());
+                    is_packed && (matches!(content, Content::FixedVhd(_)) || stated_length(&head).is_some());
                 if !is_stored && !shows_length && size.is_none() {
                     return Err(ImageError::NoSize);
                 }

@@ -22,24 +22,26 @@ pub fn read_end(mut file: &File) -> io::Result<(u64, Vec<u8>)> {
 
 /// How many bytes at the end of an image aren't its disk's.
 pub fn footer_size(content: &Content, tail: &[u8], length: u64) -> Result<u64, ImageError> {
-    match content {
-        Content::FixedVhd if has_footer(tail, length)? => Ok(SECTOR_SIZE),
-        Content::FixedVhd => Err(ImageError::NoFooter),
-        Content::Presumed(outer) if has_footer(tail, length)? => {
-            Err(ImageError::Ambiguous { format: "vhd", outer: outer.clone() })
-        }
-        Content::Presumed(_) | Content::Certain => Ok(0),
+    let outer = content.outer().into();
+    match (content, footer_fits(tail, length)) {
+        (Content::Certain, _) | (Content::Presumed(_), None) => Ok(0),
+        (_, Some(false)) => Err(ImageError::WrongFooter { outer }),
+        (Content::FixedVhd(_), Some(true)) => Ok(SECTOR_SIZE),
+        (Content::FixedVhd(_), None) => Err(ImageError::NoFooter { outer }),
+        (Content::Presumed(_), Some(true)) => Err(ImageError::Ambiguous { format: "vhd", outer }),
     }
 }
 
-/// Whether an image of this `length`, which ends with `tail`, is a fixed VHD: a raw image with a sector added.
-pub fn has_footer(tail: &[u8], length: u64) -> Result<bool, ImageError> {
+pub fn ends_as_fixed_vhd(file: &File) -> io::Result<bool> {
+    read_end(file).map(|(length, tail)| footer_fits(&tail, length) == Some(true))
+}
+
+/// If `tail` is a VHD's footer, whether it makes an image of this `length` a fixed one: a raw image with a sector added.
+fn footer_fits(tail: &[u8], length: u64) -> Option<bool> {
     const FIXED: u32 = 2;
-    let Some(footer) = tail.last_chunk::<SECTOR>().filter(|it| it.starts_with(VHD_SIGNATURE)) else {
-        return Ok(false);
-    };
+    let footer = tail.last_chunk::<SECTOR>().filter(|it| it.starts_with(VHD_SIGNATURE))?;
     let (size, kind) = ((&footer[48..]).get_u64(), (&footer[60..]).get_u32());
-    if kind == FIXED && size == length - SECTOR_SIZE { Ok(true) } else { Err(ImageError::WrongFooter) }
+    Some(kind == FIXED && size == length - SECTOR_SIZE)
 }
 
 /// With what says so.
