@@ -738,5 +738,8 @@ Each bug that isn't fixed is among the [known issues](../../README.md#known-issu
 | [3082](3082-direct-reads-from-the-page-cache.md) | on ext4 with `data=journal`, `check` exits 0 over a rotten copy | fixed |
 | [3083](3083-clone-is-billed-to-nobody.md) | data that only clones keep is in nobody's bill | fixed |
 | [3140](3140-busiest-disks-starve.md) | a gateway that is short of CPU starves its busiest disks until their requests fail | fixed |
+| [3200](3200-packed-unpacks-a-guests-header.md) | `--format packed` unpacked what a fixed VHD's guest had written | fixed |
+| [3201](3201-advice-imports-the-compressed-bytes.md) | a refusal's advice imported the compressed file as the disk | fixed |
+| [3202](3202-old-node-refuses-a-sockets-name.md) | a node of 0.3.0 refuses the name that 0.4.0 prints for its socket | **open** |
 
 <!-- End of the list. -->
