@@ -29,9 +29,9 @@ So the host now keeps a few files elsewhere: a copy of its membership record, a 
 ## The model
 
 `crates/testing/model/src/anchors.rs` takes one host through three or four starts, with a kill, a power cut, a torn mark or a snapshot between any two steps. Its scenarios add a new id, a release without anchors, and anchors that go back or are lost. Each of its 15 rules has a counterexample when it is left out.
-The six quick scenarios have 2.7 million states together, and the one with four starts has 4.8 million.
+The six quick scenarios have 2.8 million states together, and the one with every fault has 12.9 million.
 
-It has no other hosts, merges records as sets, and has no damage but tears. It was written before the code was compiled, and first run after. Its first counterexample was its own fault, a keeper's marker that it lacked. The second was real, and is in the table. The third was partly its own, but led to a real gap: a keeper that had found its files old pointed its marker at them, which would have proved the same files whole if they were put back again at once.
+It has no other hosts, merges records as sets, and has no damage but tears. It was written before the code was compiled, and first run after. Its first counterexample was its own fault, a keeper's marker that it lacked. The second was real, and is in the table. The third was partly its own, but led to a real gap: a keeper that had found its files old pointed its marker at them, which would have proved the same files whole if they were put back again at once. The fourth was real too, and took the scenario with every fault: a start that was killed before it had judged its frames left a marker, which then excused a lost anchor.
 
 ## What it costs
 

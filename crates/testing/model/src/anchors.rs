@@ -27,8 +27,8 @@ pub enum Rule {
     StartSyncsFrames,
     /// A start saves the anchor before its keeper has read the frames.
     FramesAreJudgedBeforeStamp,
-    /// The voter's marker speaks for the frames too.
-    OnlyKeepersMarkerLiftsFloor,
+    /// A marker speaks for the folder although the start that made it never judged the frames.
+    MarkerAwaitsJudgement,
     /// An old folder's own record is used.
     RecordsAreMerged,
     /// A vote is answered once the folder has it.
@@ -98,7 +98,7 @@ pub const SUITE: Suite<Scenario, Rule> = Suite {
         (Rule::FloorFollowsSync, VOLUMES),
         (Rule::StartSyncsFrames, KILLS),
         (Rule::FramesAreJudgedBeforeStamp, IMAGES),
-        (Rule::OnlyKeepersMarkerLiftsFloor, KILLS),
+        (Rule::MarkerAwaitsJudgement, Scenario { has_kills: true, votes: 0, ..IMAGES }),
         (Rule::RecordsAreMerged, VOLUMES),
         (Rule::VoteAwaitsAnchor, VOLUMES),
         (Rule::SignIsStored, LATER_FOLDERS),
@@ -185,6 +185,8 @@ struct State {
     is_old: bool,
     is_old_release: bool,
     voters_marker: Option<Record>,
+    /// A marker too: a start that nothing proved has yet to judge the frames.
+    is_unjudged: bool,
     /// The frames, and the tenure, since a change of that is a frame too.
     keepers_marker: Option<(u8, usize)>,
     snapshots: [Option<Folder>; 2],
@@ -299,12 +301,10 @@ impl Anchors {
     }
 
     fn judge(&self, state: &mut State) {
-        let is_proven = state.voters_marker == Some(state.folder.record);
+        let is_proven = state.voters_marker == Some(state.folder.record) && !state.is_unjudged;
+        state.is_unjudged = !is_proven && self.keeps(Rule::MarkerAwaitsJudgement);
         if state.folder.has_sign || (!is_proven && self.is_behind(state)) {
             self.accuse(state);
-        }
-        if is_proven && state.keepers_marker.is_none() && !self.keeps(Rule::OnlyKeepersMarkerLiftsFloor) {
-            state.keepers_marker = state.progress();
         }
         (state.starts, state.step) = (state.starts + 1, Step::SaveRecord);
     }
@@ -351,6 +351,7 @@ impl Anchors {
                 if judges_first { Step::OpenFrames } else { Step::Stamp }
             }
             Step::Stamp => {
+                state.is_unjudged = false;
                 self.stamp(state, 2 * state.starts);
                 Step::SaveMark
             }
@@ -482,6 +483,7 @@ impl Model for Anchors {
             }
             Action::CutPower => {
                 (state.step, state.cached, state.voters_marker, state.keepers_marker) = Default::default();
+                state.is_unjudged = false;
             }
             Action::SnapshotVolume => {
                 *state.snapshots.iter_mut().find(|it| it.is_none())? = Some(state.folder)

@@ -21,7 +21,7 @@ mod stamp;
 mod writer;
 
 pub use evidence::{NO_EVIDENCE, describe_missing_evidence};
-use kelpie_env::{AnchorPlace, Env, FileError, Folder, birthmark};
+use kelpie_env::{AnchorPlace, Env, FileError, Folder, Marker, birthmark};
 use kelpie_types::NodeId;
 pub use writer::Anchor;
 
@@ -31,6 +31,7 @@ use crate::folder::{Record, Saver};
 use crate::{StartError, origin, signs};
 
 const BIRTHMARK: &str = "origin";
+const UNJUDGED: &[u8] = b"unjudged";
 
 /// What a start has made of its anchor, before it has changed anything.
 pub struct Judgement {
@@ -39,6 +40,8 @@ pub struct Judgement {
     next_copy: usize,
     is_old: bool,
     is_unanchored: bool,
+    /// Set until the keeper has judged its frames. The voter's marker comes sooner, and would excuse a lost anchor.
+    unjudged: Box<dyn Marker>,
 }
 
 /// Marks a folder whose frames end below the floor. Comes before its keeper writes anything.
@@ -70,12 +73,16 @@ impl Judgement {
                 .map_err(|error| unreadable(place, error))?,
             None => Remembered::default(),
         };
+        let unjudged = env.run_dir.marker(&format!("unjudged-{}", record.node));
+        let is_proven = saver.is_proven_by_marker() && unjudged.load().as_deref() != Some(UNJUDGED);
+        if !is_proven {
+            unjudged.store(UNJUDGED);
+        }
         let serial = remembered.as_ref().map_or(0, |&(serial, _)| serial);
         let is_of_another_start = mark.map_or(stamp.expects_anchor, |mark| !stamp.follows(mark.stamp));
         // A restore that copies files into the folder leaves the later stamp beside its own.
         let is_behind = is_of_another_start || stamp_files.len() > 1 || serial > saver.serial();
-        let is_old = signs::is_put(&*env.folder, signs::BEHIND_ANCHOR).await?
-            || (is_behind && !saver.is_proven_by_marker());
+        let is_old = signs::is_put(&*env.folder, signs::BEHIND_ANCHOR).await? || (is_behind && !is_proven);
         if let (Some(place), Some((_, remembered))) =
             (&env.anchor, remembered.filter(|_| is_old && is_behind))
         {
@@ -91,8 +98,8 @@ impl Judgement {
             None => false,
         };
         let is_unanchored = signs::is_put(&*env.folder, signs::UNANCHORED).await?
-            || ((is_anchor_copy || (mark.is_none() && stamp.is_drawn())) && !saver.is_proven_by_marker());
-        Ok(Self { stamp, mark, next_copy, is_old, is_unanchored })
+            || ((is_anchor_copy || (mark.is_none() && stamp.is_drawn())) && !is_proven);
+        Ok(Self { stamp, mark, next_copy, is_old, is_unanchored, unjudged })
     }
 
     /// Comes before the first save, whose marker would speak for the folder at the next start.

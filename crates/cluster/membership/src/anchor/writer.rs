@@ -7,7 +7,7 @@ use std::cell::{Cell, RefCell};
 use std::rc::Rc;
 use std::time::Duration;
 
-use kelpie_env::{AnchorPlace, Env, FileError, Folder, Instant, Rt, Signal, birthmark, race};
+use kelpie_env::{AnchorPlace, Env, FileError, Folder, Instant, Marker, Rt, Signal, birthmark, race};
 
 use super::files::{Mark, OpenFiles};
 use super::stamp::Stamp;
@@ -35,7 +35,8 @@ pub struct Anchor {
     copied: Cell<u64>,
     /// The file that hasn't got that one.
     next_copy: Cell<usize>,
-    has_started: Cell<bool>,
+    /// Until it is started.
+    unjudged: Cell<Option<Box<dyn Marker>>>,
     is_stamp_due: Cell<bool>,
     saving_since: Cell<Option<Instant>>,
     failure: RefCell<Option<FileError>>,
@@ -44,7 +45,10 @@ pub struct Anchor {
 
 impl Anchor {
     /// It writes nothing until it is [started](Self::start).
-    pub fn new(env: &Env, Judgement { stamp, mark, next_copy, is_unanchored, .. }: Judgement) -> Rc<Self> {
+    pub fn new(
+        env: &Env,
+        Judgement { stamp, mark, next_copy, is_unanchored, unjudged, .. }: Judgement,
+    ) -> Rc<Self> {
         Rc::new(Self {
             rt: env.rt.clone(),
             data: env.folder.clone(),
@@ -55,7 +59,7 @@ impl Anchor {
             floor: mark.map_or(0, |it| it.floor).into(),
             copied: Cell::new(0),
             next_copy: next_copy.into(),
-            has_started: Cell::new(false),
+            unjudged: Cell::new(Some(unjudged)),
             is_stamp_due: Cell::new(false),
             saving_since: Cell::new(None),
             failure: RefCell::new(None),
@@ -66,9 +70,8 @@ impl Anchor {
     /// Stamps the folder, whose record must have been saved, and has the anchor follow it from now on. Only the first
     /// call does anything.
     pub async fn start(self: &Rc<Self>, node: &Rc<Node>) -> Result<(), FileError> {
-        if self.has_started.replace(true) {
-            return Ok(());
-        }
+        let Some(unjudged) = self.unjudged.take() else { return Ok(()) };
+        unjudged.store(&[]);
         // Even with no place to go: an anchor that turns up again must not take this start for its own.
         self.draw_stamp().await?;
         let Some(place) = self.place.clone() else { return Ok(()) };

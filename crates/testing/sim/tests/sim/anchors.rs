@@ -180,6 +180,24 @@ fn an_accusation_outlasts_a_power_cut_at_any_moment_of_the_start() {
     });
 }
 
+#[test]
+fn a_start_that_is_killed_before_it_has_judged_its_frames_excuses_no_lost_anchor() {
+    with_disk(0, async |cluster| {
+        let backup = back_up(cluster).remove(0);
+        save(cluster, 2).await;
+        cut_power(cluster);
+        let machine = cluster.machine(0);
+        machine.drive().restore_volume(&backup);
+        machine.drive().hold_reads("wal-");
+        start(cluster, &[0]).await;
+        assert!(!has_sign(cluster, 0), "more than the floor tells");
+        machine.kill();
+        machine.drive().mend_reads();
+        machine.anchor().wipe();
+        assert_eq!(accused(cluster, &[0]).await, [0]);
+    });
+}
+
 /// Nothing is written after the snapshot, so only the stop's stamp can tell.
 #[test]
 fn a_snapshot_from_just_before_a_clean_stop_is_accused() {
