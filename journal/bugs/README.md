@@ -730,6 +730,7 @@ Each bug that isn't fixed is among the [known issues](../../README.md#known-issu
 | [3000](3000-hosts-that-go-back-whole.md) | hosts that go back whole, with their anchors, can bring old data back | **open** |
 | [3001](3001-an-operators-word-is-false.md) | an operator's false word can lose data | **open** |
 | [3002](3002-command-just-after-a-new-era.md) | a command that comes just after a new era is refused as unavailable | fixed |
+| [3003](3003-wishes-go-to-dead-relays.md) | behind a broken link, a voter forgets an emptied node for seconds at a time | fixed |
 | [3040](3040-suspended-pc-is-not-recognised.md) | a suspended PC that its relay didn't recognise was restored over newer data | fixed |
 | [3041](3041-private-dimm-by-descriptor.md) | a QEMU that was handed its socket had writes from private memory saved as other bytes | fixed |
 | [3042](3042-private-first-numa-node.md) | a relay in a container trusted a first NUMA node that wasn't shared | fixed |

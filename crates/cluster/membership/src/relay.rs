@@ -22,6 +22,9 @@ use crate::wire::{Answer, Ask, Envelope, Sender};
 
 /// No call that may be relayed waits for longer.
 const RELAY_TIMEOUT: Duration = Duration::from_secs(5);
+/// The last draw may be of a silent relay, which may be back. A wish that goes to a dead one leaves its voter without it
+/// for seconds, so that must be rare even if half of them are dead.
+const RELAY_DRAWS: usize = 6;
 /// Few nodes are called, so this many are reached only if addresses keep changing.
 const UNANSWERED_MAX: usize = 1024;
 
@@ -133,6 +136,7 @@ impl Node {
         possible.extend(contender.filter(|address| !possible.contains(address)));
         possible.retain(|address| address != to && *address != self.config.address);
         let draw = || possible.get(self.env.rt.random() as usize % possible.len().max(1)).cloned();
-        draw().filter(|address| !self.unanswered.borrow().contains(address)).or_else(draw)
+        let has_answered = |address: &Address| !self.unanswered.borrow().contains(address);
+        (1..RELAY_DRAWS).find_map(|_| draw().filter(has_answered)).or_else(draw)
     }
 }
