@@ -175,9 +175,17 @@ fn a_node_outlives_the_drive_of_its_data_folder() {
         let guest = create(&cluster, "disk", VICTIM).await;
         draw_log(&cluster, "disk", &guest, 0).await;
         cluster.machine(VICTIM).drive().die();
-        let _ = cluster.rt().timeout(secs(30), guest.write(0, block(1))).await;
+        let expect_life =
+            || assert_eq!(cluster.member(VICTIM).exit_reason(), None, "one drive has ended its node");
+        // The node may end before it has answered.
+        let mut write = std::pin::pin!(guest.write(0, block(1)));
+        let write = std::future::poll_fn(|context| {
+            expect_life();
+            write.as_mut().poll(context)
+        });
+        let _ = cluster.rt().timeout(secs(30), write).await;
         cluster.sleep(secs(30)).await;
-        assert_eq!(cluster.member(VICTIM).exit_reason(), None, "one drive has ended its node");
+        expect_life();
     });
 }
 
