@@ -21,6 +21,7 @@ pub(crate) struct Host {
     pub drive: Drive,
     pub anchor: Drive,
     pub is_anchor_separate: Cell<bool>,
+    pub is_anchor_usable: Cell<bool>,
     /// Its other drives, by path.
     pub mounts: RefCell<BTreeMap<String, Drive>>,
     /// The run directory.
@@ -77,6 +78,7 @@ impl Machine {
             drive: Drive::beside(executor.clone(), Some(anchor.clone())),
             anchor,
             is_anchor_separate: Cell::new(true),
+            is_anchor_usable: Cell::new(true),
             mounts: RefCell::default(),
             markers: RefCell::default(),
             reboots: Cell::default(),
@@ -152,6 +154,11 @@ impl Machine {
     /// Whether its later processes are told that no snapshot has both the anchor and the data directory, as at first.
     pub fn set_anchor_separate(&self, is_separate: bool) {
         self.0.is_anchor_separate.set(is_separate);
+    }
+
+    /// Whether its later processes are given the anchor's drive at all, as at first.
+    pub fn set_anchor_usable(&self, is_usable: bool) {
+        self.0.is_anchor_usable.set(is_usable);
     }
 
     /// The one with its data directory, and then those that are mounted, in the order of their paths.

@@ -177,7 +177,7 @@ impl Process {
             rt: self.rt(),
             network: self.0.clone(),
             folder,
-            anchor: Some(AnchorPlace {
+            anchor: self.0.host.is_anchor_usable.get().then(|| AnchorPlace {
                 folder: self.0.host.anchor.folder(self.0.group.clone()),
                 is_separate: self.0.host.is_anchor_separate.get(),
             }),

@@ -79,7 +79,9 @@ impl Judgement {
             unjudged.store(UNJUDGED);
         }
         let serial = remembered.as_ref().map_or(0, |&(serial, _)| serial);
-        let is_of_another_start = mark.map_or(stamp.expects_anchor, |mark| !stamp.follows(mark.stamp));
+        // A host that can't look hasn't found it gone. It has no evidence, and so takes an operator's word.
+        let is_missed = stamp.expects_anchor && env.anchor.is_some();
+        let is_of_another_start = mark.map_or(is_missed, |mark| !stamp.follows(mark.stamp));
         // A restore that copies files into the folder leaves the later stamp beside its own.
         let is_behind = is_of_another_start || stamp_files.len() > 1 || serial > saver.serial();
         let is_old = signs::is_put(&*env.folder, signs::BEHIND_ANCHOR).await? || (is_behind && !is_proven);

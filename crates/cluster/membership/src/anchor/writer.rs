@@ -72,9 +72,9 @@ impl Anchor {
     pub async fn start(self: &Rc<Self>, node: &Rc<Node>) -> Result<(), FileError> {
         let Some(unjudged) = self.unjudged.take() else { return Ok(()) };
         unjudged.store(&[]);
-        // Even with no place to go: an anchor that turns up again must not take this start for its own.
-        self.draw_stamp().await?;
+        // With no place the stamp stays, as under a release without anchors, for an anchor that can be used again.
         let Some(place) = self.place.clone() else { return Ok(()) };
+        self.draw_stamp().await?;
         self.rt.spawn(self.clone().follow(node.clone(), place));
         self.until_saved(node, START_TIMEOUT).await;
         Ok(())

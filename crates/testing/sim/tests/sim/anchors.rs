@@ -130,6 +130,20 @@ fn neither_a_first_start_with_anchors_nor_a_time_without_them_accuses_a_folder()
     });
 }
 
+/// Bug 3222.
+#[test]
+fn a_time_with_nowhere_to_keep_an_anchor_accuses_nobody() {
+    with_disk(0, async |cluster| {
+        for (is_usable, number) in [(false, 2), (true, 3)] {
+            cut_power(cluster);
+            (0..2).for_each(|node| cluster.machine(node).set_anchor_usable(is_usable));
+            assert_eq!(accused(cluster, &ALL).await, [0; 0]);
+            expect_health(cluster, number - 1).await;
+            save(cluster, number).await;
+        }
+    });
+}
+
 #[test]
 fn damage_to_any_one_file_of_an_anchor_accuses_nobody() {
     with_disk(0, async |cluster| {
