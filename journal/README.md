@@ -140,6 +140,8 @@ Each has the problem, the options and their figures, what was chosen, and what w
 | [bench](bench.md) | the instrument |
 | [recorded-guests](recorded-guests.md) | the main load: how it was recorded, and made into a host |
 | [six-hosts](six-hosts.md) | measuring on capped links, and the stall before the fault |
+| [rig](rig.md) | rows on devices, in storms and among 96 nodes; every run of 0.3.0, and what 0.4.0's fixes cost |
+| [where-the-time-goes](where-the-time-goes.md) | the main job beside its limits, and what its requests and its repair wait for |
 | [models](models.md), [simulator](simulator.md), [audit](audit.md), [fuzzing](fuzzing.md) | each check, and the bugs that it found |
 | [random-restores](random-restores.md) | the simulator's restores, drills and strays |
 | [quicker-ci](quicker-ci.md) | where CI's time goes |

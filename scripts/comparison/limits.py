@@ -159,8 +159,8 @@ def six_hosts(at: Machine, flags: Words = ()) -> Json:
         queued |= {"median": phase["durable_write"]["p50_ms"], "calm_p99": phase["calm_durable_write"]["p99_ms"]}
         figures |= {f"{name}_{side}": write + wait for name, wait in queued.items()}
         figures |= {f"{name}_{side}": read for name in ("read_median", "calm_read_p99")}
-    # Each clone counts in full, which stands in for what the snapshots hold.
-    lost_bytes = COPIES * MIB * sum(host_disks(at.options, at.setup.span_mib(at.options)).values())
+    # Every second disk is a clone. What those and the snapshots come to hold depends on the server.
+    lost_bytes = COPIES * MIB * sum(host_disks(at.options, at.setup.span_mib(at.options)).values()) / 2
     return figures | {"repair": REPAIR_AFTER_SECONDS + (at.setup.seconds_to_copy(lost_bytes, NODES - 1) or 0)}
 
 
