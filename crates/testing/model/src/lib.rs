@@ -17,6 +17,7 @@ pub mod objects;
 pub mod pointers;
 pub mod reads;
 pub mod reservations;
+pub mod revocations;
 pub mod salvages;
 pub mod staging;
 pub mod suite;

@@ -70,6 +70,12 @@ fn fences_need_their_rules() {
 }
 
 #[test]
+fn revocations_hold_and_need_their_rules() {
+    holds(kelpie_model::revocations::SUITE);
+    needs_its_rules(kelpie_model::revocations::SUITE);
+}
+
+#[test]
 fn merging_spoils_no_backup() {
     holds(kelpie_model::merging::SUITE);
 }
