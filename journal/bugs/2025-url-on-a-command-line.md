@@ -1,10 +1,10 @@
 # Bug 2025: other users of a host can take a URL from a tool's command line
 
-Status: open.
+Status: partly fixed.
 
 Harm: security.
 
-Known issue: A URL on a tool's command line can be seen and used by the host's other users. Mount `/proc` with `hidepid`, or use `--nbd-tls-psk`.
+Known issue: If a node is given a plain NBD address beyond loopback, a URL on a tool's command line can be used by the other users of the tool's host. So can it by those who may open the node's Unix socket. Use `--nbd-tls-psk`, or mount `/proc` with `hidepid`. The defaults of the package and of `kelpie up` are safe.
 
 ## How it showed
 
@@ -16,8 +16,21 @@ Whoever has a URL may use it, and Linux shows every process's arguments to all. 
 
 ## Fix
 
-None has been tried. A URL now ends with [its token](1834-old-customer-keeps-url.md).
+For a URL over plain TCP, the node asks the kernel whose socket the client's is (`nbd/local_user.rs`). On its own host it serves only root and its own user, who could read the secret anyway. A loopback client that the kernel doesn't show is refused.
+The kernel shows a closed socket as root's, and answers with a listener if it finds no connection, so both are taken as not shown.
+
+These were weighed, and not built:
+
+| Choice | Why not |
+|---|---|
+| Refuse plain TCP, and give `kelpie up` Unix sockets | It breaks every program that uses `cluster.json`'s `nbd` address, and remote tools with no key |
+| Tie a URL to the first user who opens it | A watcher sees the command line before the tool connects |
+| Read `/proc/net/tcp` | It walks every socket, on the thread that serves guests, and can miss one |
+
+## What is left
+
+Nothing in plain NBD tells one user of another host from the next. That takes an address that the operator has chosen, and of which the node warns. A Unix socket lets in whomever its permissions do, and doesn't tell them apart.
 
 ## Tests
 
-`a_url_on_a_tools_command_line_is_of_no_use_to_another_user` is an expected failure. A second user finds the URL among a running `qemu-io`'s arguments, and reads what that wrote.
+`a_url_on_a_tools_command_line_is_of_no_use_to_another_user` is now a plain test, and takes the way out that the refusal names. `a_url_on_a_command_line_is_of_no_use_to_others_on_a_remote_tools_host` is expected to fail.

@@ -105,6 +105,8 @@ pub struct Handshake<'a, E> {
     scope: Scope<'a>,
     lookups: &'a Lookups,
     socket: Socket,
+    /// The client has shown a pre-shared key.
+    has_key: bool,
     no_zeroes: bool,
     structured: bool,
     selection: Option<Selection>,
@@ -129,6 +131,7 @@ impl<'a, E: Exports> Handshake<'a, E> {
             scope,
             lookups,
             socket,
+            has_key: false,
             no_zeroes: false,
             structured: false,
             selection: None,
@@ -151,6 +154,7 @@ impl<'a, E: Exports> Handshake<'a, E> {
         encryption: Encryption,
     ) -> Result<Outcome<E::Volume>, Hangup> {
         (self.structured, self.selection) = (false, None);
+        self.has_key = encryption == Encryption::Active;
         loop {
             let data = self.receive(stream).await?;
             let option = ClientOption::parse(self.code, &data);
@@ -277,6 +281,12 @@ impl<'a, E: Exports> Handshake<'a, E> {
                     .into();
                 Err(Refusal::BadSocket { why }.into())
             }
+            Scope::Any if is_url(name) && !self.has_key && !self.socket.may_use_urls() => {
+                let why = "every user of this host can read a tool's URL, so over plain TCP only root and the node's \
+                    own user may use one here; give the same export at a Unix socket of --nbd, or use --nbd-tls-psk"
+                    .into();
+                Err(Refusal::BadSocket { why }.into())
+            }
             Scope::Any => Ok(name),
             Scope::Sole(sole) if name == sole.export => Ok(sole.export),
             Scope::Sole(sole)
@@ -362,8 +372,9 @@ impl<'a, E: Exports> Handshake<'a, E> {
         if !is_tool || (named.is_empty() && !wants_all) {
             return Ok(Vec::new());
         }
-        let mut found =
-            self.look_up(async || self.exports.comparable_snapshots(queries.export).await).await?;
+        let mut found = self
+            .look_up(async || self.exports.comparable_snapshots(self.resolve(queries.export)?).await)
+            .await?;
         found.retain(|name| wants_all || named.contains(name.as_str()));
         Ok(found)
     }

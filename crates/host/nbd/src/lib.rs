@@ -15,6 +15,7 @@ mod handshake;
 mod inbox;
 mod intake;
 mod listener;
+mod local_user;
 mod long_read;
 mod lookups;
 mod option;

@@ -51,6 +51,13 @@ impl Socket {
         Err(SockRef::from(&fd).take_error()?.unwrap_or_else(|| io::ErrorKind::BrokenPipe.into()))
     }
 
+    /// Whether the client is let in by a URL with no key. A Unix socket's permissions have settled that.
+    pub fn may_use_urls(self) -> bool {
+        let Self::Tcp(fd) = self else { return true };
+        // SAFETY: the connection's stream keeps the descriptor open.
+        crate::local_user::may_use_urls(unsafe { BorrowedFd::borrow_raw(fd) })
+    }
+
     /// Whether no request that could be answered will ever be read from it.
     pub fn is_exhausted(self) -> bool {
         let (Self::Tcp(fd) | Self::Unix(fd)) = self else { return false };

@@ -276,14 +276,18 @@ fn a_queue_that_a_tool_deserts_in_a_stall_never_lands_on_what_it_writes_after_re
     }
 }
 
-// Known issue: bug 2025.
+/// Bug 2025.
 #[test]
-#[should_panic(expected = "another user has read the disk")]
 fn a_url_on_a_tools_command_line_is_of_no_use_to_another_user() {
-    need_root_to_show("another user has read the disk");
-    let cluster = Cluster::start(3);
+    if !rustix::process::geteuid().is_root() {
+        return eprintln!("SKIPPED: acting as another user takes root");
+    }
+    let mut cluster = Cluster::plan(3, &[]);
+    let socket = cluster.path("tools.sock");
+    cluster.set_flag(0, "vm-nbd", format!("unix:{}", socket.display()));
+    let cluster = cluster.launch();
     cluster.run("disk create vm --size 1M");
-    let mut tool = QemuIo::open(&["-f", "raw", cluster.run("disk url vm")["url"].as_str().unwrap()]);
+    let mut tool = QemuIo::open(&["-f", "raw", cluster.via(0, "disk url vm")["url"].as_str().unwrap()]);
     assert!(tool.is_served("write -P 7 0 4k"));
     let as_other = "setpriv --reuid 4242 --regid 4242 --clear-groups";
     let seen = cluster.shell(&format!("{as_other} cat /proc/{}/cmdline", tool.process.id())).stdout;
@@ -292,4 +296,34 @@ fn a_url_on_a_tools_command_line_is_of_no_use_to_another_user() {
     drop(tool);
     let read = cluster.try_shell(&format!("{as_other} qemu-io -r -f raw '{url}' -c 'read -P 7 0 4k'"));
     assert_ne!(read.code, Some(0), "another user has read the disk");
+    read.says("Unix socket");
+
+    cluster.shell("chmod o+x . && chown 4242 tools.sock");
+    let url = format!("nbd+unix:///{}?socket={}", url.rsplit('/').next().unwrap(), socket.display());
+    cluster.shell(&format!("{as_other} qemu-io -r -f raw '{url}' -c 'read -P 7 0 4k'"));
+}
+
+// Known issue: bug 2025.
+#[test]
+#[should_panic(expected = "another program has read the disk")]
+fn a_url_on_a_command_line_is_of_no_use_to_others_on_a_remote_tools_host() {
+    let mut is_inside = false;
+    network::in_namespaces(|| {
+        is_inside = true;
+        let mut cluster = Cluster::plan(3, &[]);
+        cluster.bridge();
+        let cluster = cluster.launch();
+        cluster.run("disk create vm --size 1M");
+        let mut tool = QemuIo::open(&["-f", "raw", cluster.run("disk url vm")["url"].as_str().unwrap()]);
+        assert!(tool.is_served("write -P 7 0 4k"));
+        let seen = std::fs::read_to_string(format!("/proc/{}/cmdline", tool.process.id())).unwrap();
+        let url = seen.split('\0').find(|word| word.starts_with("nbd://")).unwrap();
+        drop(tool);
+        let read = cluster.try_shell(&format!("qemu-io -r -f raw '{url}' -c 'read -P 7 0 4k'"));
+        assert_ne!(read.code, Some(0), "another program has read the disk");
+    });
+    assert!(
+        is_inside,
+        "the copy in namespaces was skipped, or has shown that another program has read the disk"
+    );
 }
