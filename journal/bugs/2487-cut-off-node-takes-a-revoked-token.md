@@ -1,10 +1,10 @@
 # Bug 2487: a node that is cut off goes on taking a revoked token
 
-Status: open.
+Status: partly fixed.
 
 Harm: security.
 
-Known issue: A node that is cut off from the others takes a revoked token until it hears from them again. After a revocation, stop any node that `status` shows as down.
+Known issue: A revoked token's transfer or NBD connection that is already open stays open at a node that is cut off, until that hears of the revocation. Before `cluster upgrade`, such a node takes its new calls too. After a revocation, stop any node that `status` shows as down.
 
 ## How it showed
 
@@ -14,18 +14,28 @@ Known issue: A node that is cut off from the others takes a revoked token until 
 
 Each node checks tokens against its own epoch. One that is cut off hasn't the epoch that revokes it.
 
-## Why it can't be fixed
+## Fix
 
-Take two runs in which a node hears nothing from the voters. In one they are down, and the token is good. In the other they have revoked it. The node has had the same messages in both, so it must answer alike. That leaves three choices, and each breaks something:
+Take two runs in which a node hears nothing from the voters. In one they are down, and the token is good. In the other they have revoked it. The node must answer alike, so it now refuses: each call of a token, and each opening of its URL, first asks the voters (`membership/freshness.rs`).
+That had been turned down because hooks and the dashboard would stop with the voters. But the package's hook uses the secret, and so does a dashboard's key that the secret asked for.
 
-| Choice | Breaks |
+| Choice | Verdict |
 |---|---|
-| It takes the token, as now | this |
-| It refuses tokens without the voters' word | Every token stops with the voters. libvirt's hook then starts no VM, although disks need no voters, and the dashboard goes when it is needed most |
-| A revocation waits for every node | One dead host holds up every revocation, and the cut-off node still takes the token meanwhile |
+| A round's probe, which exists | Not built. It waits for drives, and needs all five voters after a power cut. Nor does it show accepted proposals |
+| A majority that have the node's epoch | The model breaks it: a revocation is decided once three have accepted it, and they may not know yet |
+| The same, leaving out voters that have accepted a revocation or new voters | Built. Leaving out any that has accepted anything would stop tokens whenever agreement waits |
+| A lease, or a revocation that waits for every node | Not built. One rests on clocks, and one dead host holds the other up |
 
-A lease is the second choice after a delay, and the first until then. It would also rest on clocks. None of these was built.
+A node runs one check at a time for all its waiting calls, 4 ms apart at least, so a tenant can't make it send the voters more than 250 a second. That bound is by design; the cost in a large cluster hasn't been measured.
+A tenant's wait takes one of its share of the calls.
+
+## What is left
+
+A connection that is open isn't checked again. Its node learns of the revocation from any peer that knows, so this takes a node whose keepers are cut off with it, or reads of a snapshot that it can serve on its side.
+Closing connections when the voters fall silent would fail every tool and mirror in such an outage, and make I/O depend on the voters.
 
 ## Tests
 
-`tokens::a_revocation_holds_at_a_node_that_is_cut_off` is expected to fail.
+`a_revocation_holds_at_a_node_that_is_cut_off` is now a plain test, and asks what the API asks. `a_revocation_holds_at_once_at_every_node_while_they_are_kept_busy_with_checks` races 28 callers with a revocation.
+`a_vm_needs_no_voters_while_a_tokens_url_does` and, on real nodes, `a_node_that_hears_no_voters_takes_the_secret_and_no_token` hold the limits. The model is `revocations.rs`, which needs each of its four rules.
+`a_revocation_ends_a_connection_at_a_node_that_hears_no_voters` is expected to fail.

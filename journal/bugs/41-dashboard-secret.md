@@ -2,9 +2,9 @@
 
 Status: partly fixed.
 
-Harm: security.
+Harm: stop.
 
-Known issue: While a node restarts, any user of its host can take one of its ports that is above 1023, as those of `kelpie up` are. That keeps it from starting, and can reveal the dashboard's key. The package's ports are safe, unless you have kept an older `kelpie.toml`.
+Known issue: While a node restarts, any user of its host can take one of its ports that is above 1023, as those of `kelpie up` are. That keeps it from starting. The package's ports are safe, unless you have kept an older `kelpie.toml`.
 
 ## How it showed
 
@@ -16,7 +16,10 @@ The dashboard only reads, but signed with the one key that can do everything. An
 
 ## Fix
 
-The page now asks for what `kelpie dashboard-key` prints. That is derived one way from the secret, and a node takes it only for GET, which shows no disk's contents and no export's name. The secret doesn't open the page any more.
+The page now asks for what `kelpie dashboard-key` prints. A node takes that only for GET, which shows no disk's contents and no export's name. Neither the secret nor a token opens the page.
+
+The key was at first derived from the secret, so whoever took the port could read it from the browser and use it for ever. Now the command checks a node's certificate and asks it for one, which is a MAC under a key that the process drew at its start. A port can be taken only once that process, and so the key, is dead.
+A key for every node would outlive the node whose port was taken. Having the page trade a token for a key would still train operators to type lasting credentials into it.
 
 The package's ports are now 340 to 342, which no ordinary user may bind, and the unit gives the node `CAP_NET_BIND_SERVICE`. They are unassigned, and below those that NFS clients pick.
 A socket unit would have started a stopped node at the next heartbeat, and hidden a dead one from its peers. A higher port is still open to anyone while its node is away, since nothing holds it then.
@@ -30,13 +33,14 @@ So it takes a privilege, which is what the package uses.
 
 ## Cost
 
-One more command, and one more signature to check on a request that the secret didn't sign.
+One more command, again after each restart of that node.
 
 The packaged ports change from 7400 to 7402, and the node has one capability. A host that keeps its old `kelpie.toml` keeps its old ports, and the hole, and its commands need `KELPIE_API`.
 
 ## Tests
 
-`the_dashboards_key_can_look_and_do_nothing_else` fails if the key is taken for more than GET. `the_dashboard_shows_a_running_cluster_in_a_browser` now uses that key.
+`the_dashboards_key_can_look_and_do_nothing_else` fails if the key is taken for more than GET. `the_dashboard_shows_a_running_cluster_in_a_browser` uses that key, and sees a token refused.
+`a_dashboards_key_is_good_only_at_the_process_that_gave_it_and_while_its_token_lasts` tries it at a second server with the same secret.
 `no_local_user_can_take_a_packaged_nodes_port_while_it_is_away` has a real user try each packaged port, before the node's start and after its death, and runs the node with the unit's user and capabilities.
 It fails with the old ports. A real systemd hasn't been tried.
 `a_node_with_high_ports_comes_back_though_a_local_user_has_taken_its_apis` is expected to fail.

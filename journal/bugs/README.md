@@ -538,11 +538,11 @@ Each bug that isn't fixed is among the [known issues](../../README.md#known-issu
 | [1999](1999-upgrade-strands-saved-vms.md) | an NBD domain that was saved under 0.2.0 can't be restored | fixed |
 | [2000](2000-token-cannot-leave-old-host.md) | a hook with a `vm-host` token can't receive a VM from a node of 0.2.0 | fixed |
 | [2020](2020-restore-revives-token.md) | a restore or `accept-loss` can bring a revoked token back | **partly fixed** |
-| [2021](2021-leaked-secret-leaves-urls.md) | changing a leaked secret doesn't end the URLs and tokens that were made with it | **partly fixed** |
+| [2021](2021-leaked-secret-leaves-urls.md) | changing a leaked secret doesn't end the URLs and tokens that were made with it | fixed |
 | [2022](2022-url-from-before-the-upgrade.md) | a URL from before `cluster upgrade` outlives its token | fixed |
 | [2023](2023-repeat-across-releases.md) | a repeat with the same ticket is refused while two releases run | fixed |
 | [2024](2024-reported-traffic-overflows.md) | a huge count in a peer's report aborts the node that sums it | fixed |
-| [2025](2025-url-on-a-command-line.md) | other users of a host can take a URL from a tool's command line | **open** |
+| [2025](2025-url-on-a-command-line.md) | other users of a host can take a URL from a tool's command line | **partly fixed** |
 | [2026](2026-relays-share-the-nodes-user.md) | a node that isn't root gave its relays its own rights | fixed |
 | [2050](2050-raw-image-cut-short.md) | a raw image that was cut short is imported as a smaller disk | **partly fixed** |
 | [2051](2051-ordinary-archives-refused.md) | ordinary archives of one image are refused | fixed |
@@ -653,7 +653,7 @@ Each bug that isn't fixed is among the [known issues](../../README.md#known-issu
 | [2484](2484-departures-from-the-specifications.md) | four replies depart from NBD or vhost-user | **open** |
 | [2485](2485-nobody-goes-out-in-a-mass-failure.md) | in a mass failure no node goes out | **open** |
 | [2486](2486-unreadable-map-leaks-its-pages.md) | a copy whose block map is unreadable keeps its space | **open** |
-| [2487](2487-cut-off-node-takes-a-revoked-token.md) | a node that is cut off goes on taking a revoked token | **open** |
+| [2487](2487-cut-off-node-takes-a-revoked-token.md) | a node that is cut off goes on taking a revoked token | **partly fixed** |
 | [2488](2488-socket-paths-are-not-confined.md) | a token's prefix doesn't confine the paths of its sockets | fixed |
 | [2489](2489-one-url-takes-every-connection.md) | whoever had one URL could take all of a node's connections for URLs | fixed |
 | [2490](2490-resume-after-two-rollbacks.md) | a resume undoes saved writes if two running hosts were rolled back unseen | fixed |

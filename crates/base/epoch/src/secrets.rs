@@ -34,11 +34,33 @@ impl RetiredSecrets {
             self.endorsements.drain(..self.endorsements.len().saturating_sub(ENDORSEMENTS_KEPT));
         }
     }
+
+    /// Each earlier authority endorsed one of these, so no endorsement is of any use afterwards.
+    pub fn add_leaked(&mut self, secrets: &[SecretId]) {
+        self.ids.extend(secrets);
+        self.endorsements.clear();
+    }
+
+    /// Whether what was granted under a secret still stands. Secrets are numbered from zero, in the order of their use.
+    pub fn honours(&self, secret_number: u64) -> bool {
+        secret_number >= self.ids.len().saturating_sub(self.endorsements.len()) as u64
+    }
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_leak_ends_the_grants_of_every_secret_so_far_and_of_no_later_one() {
+        let mut retired = RetiredSecrets::default();
+        let routine = |id| OldSecret { id: SecretId([id; 16]), endorsement: vec![id] };
+        retired.add(&routine(0));
+        assert!(retired.honours(0));
+        retired.add_leaked(&[SecretId([1; 16])]);
+        retired.add(&routine(2));
+        assert_eq!([0, 1, 2, 3].map(|number| retired.honours(number)), [false, false, true, true]);
+    }
 
     // Known issue: bug 1847.
     #[test]

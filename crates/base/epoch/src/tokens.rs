@@ -1,4 +1,4 @@
-//! The API's tokens. They are in the epoch so that every node can check one by itself, in an outage too.
+//! The API's tokens. They are in the epoch, so every node has them all.
 
 use serde::{Deserialize, Serialize};
 
@@ -20,4 +20,29 @@ pub enum TokenRole {
     VmHost,
     DiskManager,
     Administrator,
+    // A stored record can't gain a field, so each role has a second form.
+    SuspendedViewer,
+    SuspendedVmHost,
+    SuspendedDiskManager,
+    SuspendedAdministrator,
+}
+
+impl TokenRole {
+    /// The same role, suspended or not.
+    pub fn with_suspension(self, is_suspended: bool) -> Self {
+        let (active, suspended) = match self {
+            Self::Viewer | Self::SuspendedViewer => (Self::Viewer, Self::SuspendedViewer),
+            Self::VmHost | Self::SuspendedVmHost => (Self::VmHost, Self::SuspendedVmHost),
+            Self::DiskManager | Self::SuspendedDiskManager => (Self::DiskManager, Self::SuspendedDiskManager),
+            Self::Administrator | Self::SuspendedAdministrator => {
+                (Self::Administrator, Self::SuspendedAdministrator)
+            }
+        };
+        if is_suspended { suspended } else { active }
+    }
+
+    /// Its revocation may have been forgotten, so it opens nothing until an operator confirms it.
+    pub fn is_suspended(self) -> bool {
+        self == self.with_suspension(true)
+    }
 }

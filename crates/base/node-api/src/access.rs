@@ -27,6 +27,9 @@ pub struct TokenInfo {
     pub prefix: Option<String>,
     /// In Unix seconds.
     pub expires: Option<u64>,
+    /// The cluster may have forgotten a revocation, so the token is refused until an administrator confirms it.
+    #[serde(default)]
+    pub suspended: bool,
 }
 
 impl TokenInfo {
@@ -51,6 +54,7 @@ impl KnownToken {
 }
 
 /// The token that a URL or a transfer was given to. Those end with it, or when the disk leaves its prefix.
+/// It may also be [one of the cluster's secrets](Self::secret).
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Grantee {
     pub name: String,
@@ -61,6 +65,21 @@ pub struct Grantee {
     /// In Unix seconds.
     pub expires: Option<u64>,
     pub tenant: Option<crate::Tenant>,
+}
+
+impl Grantee {
+    /// No token can have it.
+    pub const SECRET_NAME: &str = "(secret)";
+
+    /// The cluster's secret that followed `number` others. Its URLs outlast a routine change, and end after a leak.
+    pub fn secret(number: u64) -> Self {
+        let name = Self::SECRET_NAME.into();
+        Self { name, digest: [0; 32], epoch: number, prefix: None, expires: None, tenant: None }
+    }
+
+    pub fn secret_number(&self) -> Option<u64> {
+        (self.name == Self::SECRET_NAME).then_some(self.epoch)
+    }
 }
 
 /// The tokens of one epoch, by name.

@@ -120,6 +120,7 @@ pub enum ClusterCommand {
     /// Starts using the newest format that the nodes' releases have. No node can go back to an older release afterwards.
     Upgrade,
     /// Has every node refuse all secrets but its newest. It is refused unless all that are up have the same.
+    /// It is for a routine change: tokens and URLs stay.
     ChangeSecret,
     /// A `Resume` after which any three of the running nodes go on. One that was restored after all may then undo saved
     /// writes. It covers each node until that is next started.
@@ -129,6 +130,9 @@ pub enum ClusterCommand {
     AcceptLossOfDestroyed {
         lost: Vec<String>,
     },
+    /// A `ChangeSecret` after a leak. It also ends every token and URL, and nothing that trusts the old secret's
+    /// certificate authority trusts the nodes afterwards.
+    ChangeLeakedSecret,
 }
 
 /// What a disk's name stood for at one moment.
@@ -248,7 +252,7 @@ pub enum Refusal {
     WrongTicket,
     #[error(
         "that URL has ended, or is another node's: somebody else has had the disk, it was rolled back or deleted, the \
-         node has restarted, the token that asked for it has lost the disk, or it was idle for an hour; `kelpie disk url` gives a new one"
+         node has restarted, the token or secret that asked for it has lost the disk, or it was idle for an hour; `kelpie disk url` gives a new one"
     )]
     UrlEnded,
     #[error(
@@ -363,7 +367,7 @@ pub trait Control: 'static {
     async fn url(&self, name: &str, node: Option<&str>) -> Result<crate::DiskUrl, Error>;
     /// Opens `NAME` or `NAME@SNAP` as a new URL would, for a client that never reconnects.
     async fn open_by_name(&self, name: &str) -> Result<Self::Transfer, Error>;
-    /// Like [`url`](Self::url), for a token.
+    /// Like [`url`](Self::url), for a token or a secret, with which it ends.
     async fn url_for(&self, name: &str, node: Option<&str>, to: Grantee) -> Result<crate::DiskUrl, Error>;
     /// Like [`open_by_name`](Self::open_by_name), for a token.
     async fn open_for(&self, name: &str, to: Grantee) -> Result<Self::Transfer, Error>;
@@ -414,6 +418,10 @@ pub trait Control: 'static {
 
     async fn create_token(&self, token: crate::KnownToken, epoch_seen: u64) -> Result<(), Error>;
     async fn revoke_token(&self, name: &str, epoch_seen: u64) -> Result<(), Error>;
+    /// Ends a token's suspension.
+    async fn confirm_token(&self, name: &str, epoch_seen: u64) -> Result<(), Error>;
+    /// Gives an epoch of this node's that has every revocation from before the call. It fails without the voters.
+    async fn refresh_tokens(&self) -> Result<u64, Error>;
     /// The tokens that this node knows, as soon as its epoch isn't the one given.
     async fn tokens_after(&self, epoch: Option<u64>) -> crate::TokenList;
 

@@ -207,11 +207,16 @@ impl<'a> Draft<'a> {
             }
             Request::RecoveryRate(rate) => self.settings.recovery_rate = rate,
             Request::ScrubRate(rate) => self.settings.scrub_rate = rate,
-            Request::ChangeSecret { new, .. } if self.base.retired_secrets.ids.contains(&new) => {
+            Request::ChangeSecret { new, .. } | Request::ChangeLeakedSecret { new, .. }
+                if self.base.retired_secrets.ids.contains(&new) =>
+            {
                 return Err(Objection::RetiredSecret);
             }
             // The ledger takes these from the receipt.
-            Request::SetToken { .. } | Request::ChangeSecret { .. } | Request::RecordRefusal { .. } => {}
+            Request::SetToken { .. }
+            | Request::ChangeSecret { .. }
+            | Request::ChangeLeakedSecret { .. }
+            | Request::RecordRefusal { .. } => {}
             Request::Upgrade { format } => {
                 let names: Vec<_> =
                     self.base.members_without_format(format).map(|it| it.name.clone()).collect();

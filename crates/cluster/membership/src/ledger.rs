@@ -74,6 +74,8 @@ pub struct Delta {
 pub enum Amendment {
     Release(NodeId, Release),
     Format(u32),
+    /// Suspends every token, since a revocation may have been forgotten.
+    SuspendTokens,
 }
 
 impl Delta {
@@ -266,6 +268,10 @@ impl Ledger {
         if let Some((_, Request::ChangeSecret { old, .. })) = &delta.receipt {
             old.iter().for_each(|secret| Arc::make_mut(&mut retired_secrets).add(secret));
         }
+        if let Some((_, Request::ChangeLeakedSecret { old, .. })) = &delta.receipt {
+            Arc::make_mut(&mut retired_secrets).add_leaked(old);
+            tokens = Arc::default();
+        }
         let (mut format, mut releases) = (self.format, self.releases.clone());
         for node in &delta.gone {
             Arc::make_mut(&mut releases).remove(node);
@@ -276,6 +282,11 @@ impl Ledger {
                     Arc::make_mut(&mut releases).insert(*node, release.clone());
                 }
                 Amendment::Format(raised) => format = format.max(*raised),
+                Amendment::SuspendTokens => {
+                    for token in Arc::make_mut(&mut tokens).values_mut() {
+                        token.role = token.role.with_suspension(true);
+                    }
+                }
             }
         }
         let receipt = |(order, request)| Receipt { epoch: delta.number, order, request };

@@ -18,6 +18,7 @@ mod draft;
 mod eras;
 mod folder;
 mod format_9;
+mod freshness;
 mod health;
 mod heartbeats;
 mod host;
@@ -69,7 +70,7 @@ pub use rejoin::OldLogs;
 pub use rejoin::renew_identity;
 pub use releases::WrongRelease;
 pub use round::Awaited;
-pub use secrets::HeldSecrets;
+pub use secrets::{HeldSecrets, SecretChange};
 pub use start::StartError;
 pub use whereabouts::Whereabouts;
 use xxhash_rust::xxh3::xxh3_64;
@@ -400,8 +401,13 @@ impl Membership {
     }
 
     /// Retires every secret but the newest, which each member that answers or is up must have.
-    pub async fn change_secret(&self, seen: OrderTicket) -> Result<(), RequestError> {
-        self.0.request(self.0.draft_change_of_secret().await?, seen).await
+    pub async fn change_secret(&self, why: SecretChange, seen: OrderTicket) -> Result<(), RequestError> {
+        self.0.request(self.0.draft_change_of_secret(why).await?, seen).await
+    }
+
+    /// Returns once this node's epoch is known to have every revocation that was decided before the call.
+    pub async fn check_tokens(&self) -> Result<(), RequestError> {
+        self.0.check_tokens().await
     }
 
     /// A node that this one has lately refused for its release.

@@ -68,6 +68,7 @@ pub struct Node {
     pub capacity: Cell<u64>,
     pub fit: Cell<bool>,
     pub secrets: RefCell<Option<crate::secrets::LookAtSecrets>>,
+    pub token_checks: crate::freshness::Checks,
     /// Notified when the epoch, the findings or `fit` change.
     pub changed: Signal,
 
@@ -358,6 +359,7 @@ impl Node {
             Ask::Attest(life) => self.take_attestation(life),
             Ask::WaiveMargin(lives) => self.take_waivers(lives),
             Ask::Secrets => Answer::Secrets(self.held_secrets().await),
+            Ask::Doubts => self.tell_doubts(&from).await,
             Ask::IsSaving => Answer::Saving(self.saver.is_busy()),
             Ask::Relay { to, request } => self.relay(&to, request).await,
             Ask::Vote { epoch, voter, step, is_repeat } => {

@@ -82,6 +82,11 @@ pub enum Request {
     RecordRefusal {
         command: u64,
     },
+    /// Retires the `old` secrets with no endorsement, and revokes every token.
+    ChangeLeakedSecret {
+        new: kelpie_epoch::SecretId,
+        old: Vec<kelpie_epoch::SecretId>,
+    },
 }
 
 /// What keeps an order that was held up from taking effect after its repeat.
@@ -108,10 +113,14 @@ impl Request {
         }
     }
 
-    /// Whether one could undo or repeat the other.
+    /// Whether `other` could undo or repeat this one.
     pub(crate) fn has_subject_of(&self, other: &Self) -> bool {
         if let (Self::SetToken { name, .. }, Self::SetToken { name: other, .. }) = (self, other) {
             return name == other;
+        }
+        // A token that was asked for before the leak was dealt with must not be made after it.
+        if let (Self::ChangeLeakedSecret { .. }, Self::SetToken { .. }) = (self, other) {
+            return true;
         }
         let node = |request: &Self| match *request {
             Self::Drain { node, .. } | Self::Maintenance { node, .. } | Self::ReportDamage { node } => {
@@ -425,6 +434,8 @@ impl Node {
         let me = self.identity.node;
         draft.set_voter_incarnation(me, self.saver.incarnation());
         let mut delta = draft.finish(|_| false);
+        // The voters that are given up may have revoked a token, and told nobody else.
+        delta.amendments.extend(crate::freshness::suspension(ledger));
         let next = ledger.apply(&delta);
         let survivors = next.members.iter().filter(|member| present.contains(&member.id));
         let survivors: Vec<_> =

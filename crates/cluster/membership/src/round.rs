@@ -15,7 +15,7 @@ use kelpie_types::{EraId, Incarnation, Lineage, NodeId};
 
 use crate::Request;
 use crate::acceptor::{Acceptor, Ballot, Proposal, Step};
-use crate::ledger::{Delta, Ledger};
+use crate::ledger::{Amendment, Delta, Ledger};
 use crate::node::{CALL_LIMIT, Node};
 use crate::quorum::{QUORUM, Vote, could_be_quorum, is_quorum};
 use crate::wire::{Answer, Ask, Envelope};
@@ -45,7 +45,7 @@ pub enum RoundError {
     Outbid(Ballot),
     /// The next epoch exists already.
     Overtaken,
-    /// Too few of the voters of the era that it would begin answer.
+    /// Too few of the voters of the era that it would begin answer, or one that may be on a copy has fallen silent.
     NoWitnesses,
     /// An earlier proposal may be of an undone history, and would remove a running node.
     HeldBack,
@@ -185,7 +185,9 @@ impl Round {
             }
             Some(earlier) => earlier.delta,
             None => {
-                let delta = Delta { era: self.new_era(), ..draft(&self.incarnations()) };
+                let suspension = self.suspension().await?;
+                let mut delta = Delta { era: self.new_era(), ..draft(&self.incarnations()) };
+                delta.amendments.extend(suspension);
                 if !self.node.invite_witnesses(&self.ledger, &delta).await {
                     return Err(RoundError::NoWitnesses);
                 }
@@ -203,6 +205,23 @@ impl Round {
         let proven = self.voters.iter().filter(|voter| voter.vote == Vote::Seated).count();
         let is_due = self.ledger.is_established && begins_era(self.voters.len(), proven);
         is_due.then(|| EraId::drawn_from(self.node.env.rt.random()))
+    }
+
+    /// Tokens are suspended if all the voters that stored a revocation may be gone, or on copies. A plain power cut can
+    /// make a vote count as [`Vote::Copied`] too, so those voters are asked which it is.
+    async fn suspension(&self) -> Result<Option<Amendment>, RoundError> {
+        let with = |vote| self.voters.iter().filter(move |voter| voter.vote == vote);
+        let suspects = Vec::from_iter(with(Vote::Copied).chain(with(Vote::Contested)));
+        let needed = QUORUM.min(self.voters.len()).saturating_sub(with(Vote::Gone).count());
+        let Some(suspension) =
+            crate::freshness::suspension(&self.ledger).filter(|_| suspects.len() >= needed)
+        else {
+            return Ok(None);
+        };
+        let answers = join_all(suspects.iter().map(|voter| self.node.ask_for_doubts(&voter.member))).await;
+        let answers = Option::<Vec<_>>::from_iter(answers).ok_or(RoundError::NoWitnesses)?;
+        let copies = answers.iter().filter(|(_, doubts)| doubts.is_on_copy).count();
+        Ok((copies >= needed).then_some(suspension))
     }
 
     async fn is_to_be_held_back(&self, earlier: &Rc<Delta>) -> bool {

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::rc::Rc;
 use std::time::Duration;
 
-use kelpie_epoch::{OldSecret, SecretId, State};
+use kelpie_epoch::{Feature, OldSecret, SecretId, State};
 use serde::{Deserialize, Serialize};
 
 use crate::node::Node;
@@ -23,6 +23,14 @@ pub struct HeldSecrets {
     pub older: Vec<OldSecret>,
 }
 
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum SecretChange {
+    /// Tokens and URLs stay.
+    Routine,
+    /// Any of them may be a thief's, so all end.
+    Leaked,
+}
+
 pub type LookAtSecrets = Box<dyn Fn() -> kelpie_env::Local<'static, Option<HeldSecrets>>>;
 
 impl Node {
@@ -31,17 +39,24 @@ impl Node {
         looking.await
     }
 
-    pub async fn draft_change_of_secret(self: &Rc<Self>) -> Result<Request, RequestError> {
+    pub async fn draft_change_of_secret(self: &Rc<Self>, why: SecretChange) -> Result<Request, RequestError> {
+        if why == SecretChange::Leaked && !self.ledger().allows(Feature::LeakedSecrets) {
+            return Err(RequestError::Refused(
+                "`--leaked` needs `kelpie cluster upgrade` first. Without that, use `--routine`, revoke every token, and \
+                 run `kelpie cluster restart`, which ends every URL"
+                    .into(),
+            ));
+        }
         let deadline = self.now() + NOTICE_TIMEOUT;
         loop {
-            match self.compare_secrets().await {
+            match self.compare_secrets(why).await {
                 Err(_) if self.now() < deadline => self.env.rt.sleep(RETRY).await,
                 outcome => return outcome.map_err(RequestError::Refused),
             }
         }
     }
 
-    async fn compare_secrets(self: &Rc<Self>) -> Result<Request, String> {
+    async fn compare_secrets(self: &Rc<Self>, why: SecretChange) -> Result<Request, String> {
         let (ledger, mut silent) = (self.ledger(), Vec::new());
         let (mut by_newest, mut old) = (BTreeMap::<_, Vec<_>>::new(), BTreeMap::new());
         for (member, reply) in self.ask_members(&ledger, Ask::Secrets).await {
@@ -68,6 +83,8 @@ impl Node {
             Err(format!(
                 "no node has a new secret; make one with `kelpie secret`, and on every host {advice}"
             ))
+        } else if why == SecretChange::Leaked {
+            Ok(Request::ChangeLeakedSecret { new, old: old.into_keys().collect() })
         } else {
             Ok(Request::ChangeSecret { new, old: old.into_values().collect() })
         }

@@ -259,6 +259,7 @@ impl Node {
             capacity: Default::default(),
             fit: Cell::new(true),
             secrets: RefCell::default(),
+            token_checks: crate::freshness::Checks::default(),
             changed: Signal::default(),
             saver,
             ledger: RefCell::new(ledger),

@@ -124,6 +124,8 @@ pub enum Ask {
         step: Step,
         is_repeat: bool,
     },
+    /// To a voter: what do you know against your epoch's tokens?
+    Doubts,
 }
 
 impl Ask {
@@ -219,4 +221,5 @@ pub enum Answer {
     /// The request was malformed, of another format, or meant for another node or epoch. The header tells which.
     Misdirected,
     Secrets(Option<HeldSecrets>),
+    Doubts(crate::freshness::Doubts),
 }

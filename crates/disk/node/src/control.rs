@@ -150,6 +150,14 @@ impl Control for Node {
         self.order_revocation(name, epoch_seen).await
     }
 
+    async fn confirm_token(&self, name: &str, epoch_seen: u64) -> Result<(), Error> {
+        self.end_suspension(name, epoch_seen).await
+    }
+
+    async fn refresh_tokens(&self) -> Result<u64, Error> {
+        self.check_tokens().await.map(|()| self.peers.view().number)
+    }
+
     async fn tokens_after(&self, epoch: Option<u64>) -> TokenList {
         self.next_tokens(epoch).await
     }

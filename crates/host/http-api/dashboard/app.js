@@ -1,4 +1,4 @@
-// Asks for a token, then polls the cluster's status, and draws the page that the address names.
+// Asks for a key, then polls the cluster's status, and draws the page that the address names.
 
 import { connect, Unauthorized } from "./api.js";
 import { drawClusterCharts, record, setHistory } from "./charts.js";
@@ -24,21 +24,24 @@ byId("gate").onsubmit = (event) => {
   event.preventDefault();
   open(byId("key").value);
 };
-if (sessionStorage.token ?? localStorage.token) open(sessionStorage.token ?? localStorage.token);
+// Release 0.3.0 kept lasting keys and tokens here.
+localStorage.removeItem("token");
+sessionStorage.clear();
+if (localStorage.dashboardKey) open(localStorage.dashboardKey);
 
 function lock() {
-  sessionStorage.clear();
   localStorage.clear();
   location.reload();
 }
 
-async function open(token) {
-  const get = connect(token);
+async function open(key) {
+  const get = connect(key);
   try {
+    // A token outlasts the node's process, and whoever has the port next can read what this page keeps.
+    if (key.includes("kelpie1_")) throw new Error("That is a token. Set KELPIE_TOKEN to it, and ask for a dashboard key.");
     const about = await get("/v1/node");
     byId("source").textContent = `seen from ${about.name}, version ${about.version}`;
-    // A token that can change things is not left on the browser's drive, so it lasts only as long as the tab.
-    (about.role === "viewer" ? localStorage : sessionStorage).token = token;
+    localStorage.dashboardKey = key;
   } catch (error) {
     byId("refusal").textContent = error.message;
     return;

@@ -20,11 +20,6 @@ impl Key {
         Self(hmac::Key::new(hmac::HMAC_SHA256, derived.as_ref()))
     }
 
-    /// A viewer's token that every cluster has.
-    pub fn dashboard_key(&self) -> String {
-        hex::encode(hmac::sign(&self.0, b"dashboard"))
-    }
-
     /// An administrator's. It needs no epoch, so it works at a node that hasn't joined, and can't be revoked.
     pub fn bearer(&self) -> String {
         hex::encode(hmac::sign(&self.0, b"administrator"))

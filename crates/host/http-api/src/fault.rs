@@ -33,6 +33,16 @@ pub enum Fault {
     Unauthorized,
     #[error("that token has expired; `kelpie token create` makes another")]
     Expired,
+    #[error(
+        "that token is suspended, since the cluster has gone back and may have forgotten a revocation; `kelpie token \
+         confirm`, with the cluster's secret, ends that"
+    )]
+    Suspended,
+    #[error(
+        "too few voters answer this node for it to know that the token hasn't been revoked; ask another node, or use \
+         the cluster's secret, which needs no voters"
+    )]
+    TokenUnchecked,
     #[error("that is not allowed: {why}")]
     Forbidden { why: String },
     #[error(
@@ -83,9 +93,11 @@ impl IntoResponse for Fault {
             | Self::Malformed { .. }
             | Self::UnknownInput { .. } => StatusCode::BAD_REQUEST,
             Self::Refused(_) => StatusCode::CONFLICT,
-            Self::Unavailable | Self::Joining | Self::Busy => StatusCode::SERVICE_UNAVAILABLE,
+            Self::Unavailable | Self::Joining | Self::Busy | Self::TokenUnchecked => {
+                StatusCode::SERVICE_UNAVAILABLE
+            }
             Self::Unknown => StatusCode::GATEWAY_TIMEOUT,
-            Self::Unauthorized | Self::Expired => StatusCode::UNAUTHORIZED,
+            Self::Unauthorized | Self::Expired | Self::Suspended => StatusCode::UNAUTHORIZED,
             Self::Forbidden { .. } => StatusCode::FORBIDDEN,
         };
         let challenge = (status == StatusCode::UNAUTHORIZED).then_some([(WWW_AUTHENTICATE, "Bearer")]);

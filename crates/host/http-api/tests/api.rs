@@ -103,7 +103,7 @@ async fn a_wrong_secret_is_a_definite_no() {
 async fn the_dashboards_key_can_look_and_do_nothing_else() {
     let (node, _server, address) = start();
     client(&address).change("a", CREATE).await.unwrap();
-    let viewer = Caller::new(&address, SECRET).with_token(&Key::new(SECRET).dashboard_key());
+    let viewer = Caller::new(&address, SECRET).with_token(&client(&address).dashboard_key().await.unwrap());
     assert!(viewer.call("GET", "/v1/disks", "").1.contains(r#""name":"a""#));
     assert_eq!(viewer.call("GET", "/v1/status", "").0, 200);
     for path in ["disks/b/ticket", "disks/b/commands", "cluster/commands", "exports/a/transfer", "tokens"] {
@@ -116,6 +116,25 @@ async fn the_dashboards_key_can_look_and_do_nothing_else() {
 
     // Or operators would go on typing the secret into the page.
     assert_eq!(viewer.with_token(str::from_utf8(SECRET).unwrap()).call("GET", "/v1/disks", "").0, 401);
+}
+
+/// Bug 41. Whoever takes a node's port is shown the key, but that node's process has ended by then.
+#[tokio::test]
+async fn a_dashboards_key_is_good_only_at_the_process_that_gave_it_and_while_its_token_lasts() {
+    let [(_node, _server, address), (_other_node, _other_server, other)] = [start(), start()];
+    let look = |at: &str, key: &str| Caller::new(at, SECRET).with_token(key).call("GET", "/v1/disks", "").0;
+    let key = client(&address).dashboard_key().await.unwrap();
+    assert_eq!([look(&address, &key), look(&other, &key)], [200, 401]);
+    assert_eq!([&key[..16], &key[..key.len() - 2]].map(|part| look(&address, part)), [401; 2]);
+
+    let wanted = serde_json::from_str(r#"{"name": "junior", "role": "administrator"}"#).unwrap();
+    let token = client(&address).create_token(&wanted).await.unwrap().token;
+    let junior = Client::new(&address, kelpie_http_api::Credential::from_token(&token).unwrap());
+    let key = junior.dashboard_key().await.unwrap();
+    assert_eq!(look(&address, &key), 200);
+    assert_eq!(Caller::new(&address, SECRET).with_token(&key).call("GET", "/v1/tokens", "").0, 403);
+    client(&address).revoke_token("junior").await.unwrap();
+    assert_eq!(look(&address, &key), 401);
 }
 
 #[test]
@@ -229,7 +248,7 @@ async fn a_long_chain_of_endorsements_is_followed_only_if_it_is_whole() {
     let keys =
         Vec::from_iter([Key::new(SECRET)].into_iter().chain((0..92).map(|it| Key::new(&[b'k', it, b'k']))));
     let chain = Vec::from_iter(keys.windows(2).map(|pair| pair[0].endorse(&pair[1])));
-    server.keys().replace(&keys[92], &[], chain.clone());
+    server.keys().replace(&keys[92], &[], 0, chain.clone());
     ask().await.unwrap();
     assert_eq!(caller.with_token(&token).call("GET", "/v1/node", "").0, 200);
 
@@ -238,7 +257,7 @@ async fn a_long_chain_of_endorsements_is_followed_only_if_it_is_whole() {
         short.remove(index);
         *altered[index].last_mut().unwrap() ^= 1;
         for broken in [short, altered] {
-            server.keys().replace(&keys[92], &[], broken);
+            server.keys().replace(&keys[92], &[], 0, broken);
             assert_eq!(ask().await.unwrap_err(), ClientError::Stranger { address: address.clone() });
         }
     }

@@ -54,6 +54,8 @@ try {
 
   await enter("not the key");
   await until("refusal.textContent.includes('dashboard key') && board.hidden");
+  await enter("kelpie1_00_1_00");
+  await until("refusal.textContent.includes('is a token') && board.hidden");
   await enter(key);
   await until("!board.hidden");
   await evaluate("window.isOld = true; sessionStorage.clear(); location.reload()");

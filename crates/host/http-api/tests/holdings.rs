@@ -59,6 +59,7 @@ const BESIDES: &[(&str, &[Held])] = &[
     ("GET /v1/loads", &[]),
     ("GET /v1/node", &[]),
     ("GET /v1/node/counters", &[]),
+    ("GET /v1/node/dashboard-key", &[]),
     ("GET /v1/node/disk-metrics", &[]),
     ("GET /v1/nodes/{name}/drives", &[]),
     ("GET /v1/ping", &[]),

@@ -35,7 +35,7 @@ pub enum Command {
     Down(local::Folder),
     /// Print a new cluster secret
     Secret,
-    /// Print the key that the dashboard asks for; it can look at the cluster, and change nothing
+    /// Print a key for one node's dashboard; it can only look, and ends when that node restarts
     DashboardKey,
     /// Print the cluster's certificate authority, for `curl --cacert` and other clients of the API
     Certificate,

@@ -56,7 +56,7 @@ async fn run(rt: kelpie_env::Rt, Cli { target, output, command }: Cli) -> Result
         Command::Up(up) => local::up(up, output).await,
         Command::Down(folder) => local::down(folder, output).await,
         Command::Secret => secret::print(),
-        Command::DashboardKey => output::write(format_args!("{}\n", target.key()?.dashboard_key())),
+        Command::DashboardKey => secret::print_dashboard_key(&target.first_client().await?).await,
         Command::Certificate => output::write(target.key()?.certificate()),
         Command::Node(flags) => node::run(rt, flags.settle(target)?).await,
         Command::Manage(command) => command.run(&target, output).await,

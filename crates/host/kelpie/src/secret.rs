@@ -5,7 +5,7 @@ use std::io::Write;
 use std::os::unix::fs::{OpenOptionsExt, PermissionsExt};
 use std::path::{Path, PathBuf};
 
-use kelpie_http_api::{Credential, Key};
+use kelpie_http_api::{Client, Credential, Key};
 use kelpie_os::Secret;
 use rustix::fs::{FileType, Mode, fchmod, fstat};
 
@@ -22,6 +22,13 @@ pub fn print() -> Result {
         let _ = fchmod(&stdout, Mode::from_raw_mode(status.st_mode) - Mode::RWXG - Mode::RWXO);
     }
     output::write(format_args!("{}\n", Secret::generate().reveal()))
+}
+
+/// The client has checked the node's certificate, which a browser may not.
+pub async fn print_dashboard_key(client: &Client) -> Result {
+    let key = client.dashboard_key().await?;
+    output::note(format_args!("This key works at https://{}/ until that node restarts.", client.address()));
+    output::write(format_args!("{key}\n"))
 }
 
 /// Never replaces a file.

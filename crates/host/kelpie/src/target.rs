@@ -36,6 +36,15 @@ impl Target {
         Ok(self.choose_node().await?.counting(&self.changes))
     }
 
+    /// Of a local cluster, it takes the node whose dashboard `kelpie up` names, and not the first to answer.
+    pub async fn first_client(&self) -> Result<Client> {
+        let local = if self.api()?.is_none() { local_cluster()? } else { None };
+        match local.and_then(|local| local.nodes.into_iter().next()) {
+            Some(node) => Ok(Client::new(&node.api, self.credential()?)),
+            None => self.client().await,
+        }
+    }
+
     /// What isn't given comes from the environment, `kelpie up`'s default folder, or the package.
     async fn choose_node(&self) -> Result<Client> {
         let credential = self.credential()?;
@@ -90,7 +99,9 @@ async fn any_node(local: &Manifest, credential: &Credential) -> Result<Client> {
         async { if client.about().await?.joined { Ok(client) } else { Err(Fault::Joining.into()) } }.boxed()
     });
     select_ok(attempts).await.map(|(client, _)| client).map_err(|error| match error {
-        ClientError::Fault(Fault::Unauthorized | Fault::Expired) => error.into(),
+        ClientError::Fault(
+            Fault::Unauthorized | Fault::Expired | Fault::Suspended | Fault::TokenUnchecked,
+        ) => error.into(),
         _ => Error::failed(format!("the local cluster isn't serving; `kelpie up` brings it back ({error})")),
     })
 }

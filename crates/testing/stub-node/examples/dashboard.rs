@@ -7,7 +7,7 @@ use std::time::Duration;
 use kelpie_node_api::{
     DiskCommand, DiskLoad, DiskTraffic, Event, EventKind, Health, NodeState, NodeStatus, TrafficSample,
 };
-use kelpie_stub_node::{Pretend, State};
+use kelpie_stub_node::{Caller, Pretend, State};
 
 const TICK: Duration = Duration::from_millis(20);
 
@@ -17,7 +17,8 @@ fn main() {
     let (node, _server, address) = Pretend::serve(&address, b"demo");
     invent_history(&mut node.state(), nodes);
     invent(&mut node.state(), nodes);
-    println!("https://{address}/ {}", kelpie_http_api::Key::new(b"demo").dashboard_key());
+    let key = Caller::new(&address, b"demo").call("GET", "/v1/node/dashboard-key", "").1;
+    println!("https://{address}/ {}", key.trim_matches('"'));
     for tick in 0u32.. {
         advance(&mut node.state(), nodes, f64::from(tick) * TICK.as_secs_f64());
         std::thread::sleep(TICK);

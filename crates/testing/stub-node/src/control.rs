@@ -85,6 +85,15 @@ impl Control for Pretend {
         Ok(self.state().tokens.remove(name).map(drop).ok_or(Refusal::NoSuchToken)?)
     }
 
+    async fn confirm_token(&self, name: &str, _: u64) -> Result<(), Error> {
+        self.state().tokens.get_mut(name).ok_or(Refusal::NoSuchToken)?.info.suspended = false;
+        Ok(())
+    }
+
+    async fn refresh_tokens(&self) -> Result<u64, Error> {
+        Ok(1)
+    }
+
     /// No other node changes them.
     async fn tokens_after(&self, epoch: Option<u64>) -> TokenList {
         if epoch.is_some() {

@@ -1,4 +1,5 @@
-//! Ending the URLs and transfers that a token was given, when it ends or the disk leaves its prefix.
+//! Ending the URLs and transfers that a token was given, when it ends or the disk leaves its prefix, and
+//! the URLs of a secret that has leaked.
 
 use std::cell::RefCell;
 use std::collections::BTreeSet;
@@ -16,7 +17,7 @@ use crate::Node;
 /// A timer will do. While a connection is open nobody else can have its disk without ending it, so it learns nothing new.
 const LOOK_EVERY: Duration = Duration::from_secs(1);
 
-/// The connections that rest on a token.
+/// The connections that rest on a token or a secret.
 #[derive(Default)]
 pub(crate) struct Grants {
     open: RefCell<Vec<Connection>>,
@@ -48,7 +49,11 @@ impl Grants {
 impl Node {
     pub(crate) fn is_in_force(&self, grantee: &Grantee) -> bool {
         let view = self.peers.view();
-        let is_listed = view.tokens.get(&grantee.name).is_some_and(|it| it.digest == grantee.digest);
+        if let Some(number) = grantee.secret_number() {
+            return view.retired_secrets.honours(number);
+        }
+        let record = view.tokens.get(&grantee.name);
+        let is_listed = record.is_some_and(|it| it.digest == grantee.digest && !it.role.is_suspended());
         (is_listed || view.number < grantee.epoch)
             && grantee.expires.is_none_or(|at| self.rt().unix_time() < at)
     }

@@ -29,7 +29,8 @@ impl Node {
     }
 
     pub(crate) async fn order_token(&self, token: KnownToken, epoch_seen: u64) -> Result<(), Error> {
-        let KnownToken { digest, info: TokenInfo { name, role, node, prefix, expires } } = token;
+        let KnownToken { digest, info: TokenInfo { name, role, node, prefix, expires, suspended: _ } } =
+            token;
         if check_room(&self.peers.view(), &name).is_err() {
             self.catch_up_with_voters().await?;
         }
@@ -58,6 +59,25 @@ impl Node {
         if view.tokens.contains_key(name) { Ok(()) } else { Err(Refusal::NoSuchToken.into()) }
     }
 
+    pub(crate) async fn end_suspension(&self, name: &str, epoch_seen: u64) -> Result<(), Error> {
+        self.check_tokens().await?;
+        let view = self.peers.view();
+        let record = view.tokens.get(name).ok_or(Refusal::NoSuchToken)?;
+        if !record.role.is_suspended() {
+            return Ok(());
+        }
+        let record =
+            Some(Box::new(TokenRecord { role: record.role.with_suspension(false), ..record.clone() }));
+        // A revocation since this view supersedes the order.
+        self.request(Request::SetToken { name: name.into(), record }, epoch_seen.min(view.number).into())
+            .await
+    }
+
+    /// Returns once the view has every revocation from before the call.
+    pub(crate) async fn check_tokens(&self) -> Result<(), Error> {
+        Box::pin(self.membership.check_tokens()).await.map_err(|_| Error::Unavailable)
+    }
+
     pub(crate) async fn next_tokens(&self, epoch: Option<u64>) -> TokenList {
         let mut views = self.peers.views();
         let Ok(view) = views.wait_for(|view| Some(view.number) != epoch).await.map(|view| view.clone())
@@ -66,13 +86,17 @@ impl Node {
         };
         let known = |(name, record): (&String, &TokenRecord)| {
             let TokenRecord { digest, role, node, prefix, expires } = record.clone();
+            let suspended = role.is_suspended();
             let role = match role {
-                TokenRole::Viewer => Role::Viewer,
-                TokenRole::VmHost => Role::VmHost,
-                TokenRole::DiskManager => Role::DiskManager,
-                TokenRole::Administrator => Role::Administrator,
+                TokenRole::Viewer | TokenRole::SuspendedViewer => Role::Viewer,
+                TokenRole::VmHost | TokenRole::SuspendedVmHost => Role::VmHost,
+                TokenRole::DiskManager | TokenRole::SuspendedDiskManager => Role::DiskManager,
+                TokenRole::Administrator | TokenRole::SuspendedAdministrator => Role::Administrator,
             };
-            KnownToken { digest, info: TokenInfo { name: name.clone(), role, node, prefix, expires } }
+            KnownToken {
+                digest,
+                info: TokenInfo { name: name.clone(), role, node, prefix, expires, suspended },
+            }
         };
         TokenList { epoch: view.number, tokens: view.tokens.iter().map(known).collect() }
     }

@@ -7,6 +7,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use kelpie_env::Instant;
+use kelpie_epoch::Feature;
 use kelpie_gateway::{Settle, Url};
 use kelpie_node_api::{
     DiskUrl, Error, Grantee, PATIENCE, Refusal, Share, Shares, Token, UrlTemplate, VolumeInfo,
@@ -41,7 +42,7 @@ struct Entry {
     url: Arc<Url>,
     /// It has had no connection since the first sweep after this.
     seen_in_use: Instant,
-    /// Unset if it was asked for with the cluster's secret.
+    /// Unset if it wasn't asked for through an API, as in the simulator.
     grantee: Option<Rc<Grantee>>,
     _place: Share,
 }
@@ -138,7 +139,10 @@ impl Node {
         let Some(node) = node.filter(|&node| node != self.peers.me()) else {
             return self.issue_url(name, grantee).await;
         };
-        let reply = match grantee {
+        // An older release would take a secret for a token that has been revoked.
+        let is_understood =
+            |it: &Grantee| it.secret_number().is_none() || view.node_supports(node, Feature::LeakedSecrets);
+        let reply = match grantee.filter(is_understood) {
             Some(grantee) => self.peers.call(node, MakeUrlForToken(name.into(), grantee)).await,
             None => self.peers.call(node, MakeUrl(name.into())).await,
         };
@@ -150,7 +154,9 @@ impl Node {
         _: NodeId,
         request: MakeUrl,
     ) -> Result<DiskUrl, Error> {
-        self.issue_url(&request.0, None).await
+        // An older release doesn't say which secret asked, so it counts as the oldest that is still in use.
+        let secret = Grantee::secret(self.peers.view().retired_secrets.ids.len() as u64);
+        self.issue_url(&request.0, Some(secret)).await
     }
 
     pub(crate) async fn issue_url_for_peers_token(
@@ -259,6 +265,10 @@ impl Node {
         let share = share.ok_or_else(|| Refusal::TooManyConnections {
             node: self.peers.view().name_of(self.peers.me()),
         })?;
+        // This node may be cut off, and not know of a revocation. No VM's export comes this way.
+        if grantee.as_ref().is_some_and(|it| it.secret_number().is_none()) {
+            self.check_tokens().await?;
+        }
         let opened = self.open_granted(url.clone(), grantee, self.deadline()).await;
         let handle = opened.inspect_err(|error| self.urls.forget_if_ended(token, error))?;
         self.urls.note_use(token, &url);

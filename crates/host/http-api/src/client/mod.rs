@@ -43,8 +43,8 @@ pub enum ClientError {
     Unreachable { address: String, why: String },
     #[error(
         "{address} is no node of the cluster that this secret or token is for; check --secret-file or KELPIE_TOKEN. \
-         A token also ends if the cluster is restored to before a change of its secret, or after 90 changes: \
-         `kelpie token revoke` it then, and create it again"
+         A token also ends if the secret has leaked, if the cluster is restored to before a change of its secret, or \
+         after 90 changes: `kelpie token revoke` it then, and create it again"
     )]
     Stranger { address: String },
     /// A change was sent, and no trustworthy reply came.
@@ -66,9 +66,9 @@ impl ClientError {
     /// What the error means as a step of a change, which for all that the client knows is a repeat.
     pub fn in_change(self) -> Self {
         match self {
-            Self::Fault(fault @ (Fault::Unavailable | Fault::Joining | Fault::Busy)) => {
-                Self::Unsettled(fault)
-            }
+            Self::Fault(
+                fault @ (Fault::Unavailable | Fault::Joining | Fault::Busy | Fault::TokenUnchecked),
+            ) => Self::Unsettled(fault),
             other => other,
         }
     }
@@ -121,6 +121,15 @@ impl Client {
 
     pub async fn about(&self) -> Result<About, ClientError> {
         self.get("/v1/node".into()).await
+    }
+
+    /// A key for the dashboard of this node, which ends with its process.
+    pub async fn dashboard_key(&self) -> Result<String, ClientError> {
+        self.get("/v1/node/dashboard-key".into()).await
+    }
+
+    pub fn address(&self) -> &str {
+        &self.address
     }
 
     pub async fn counters(&self) -> Result<NodeMetrics, ClientError> {

@@ -16,6 +16,11 @@ impl Client {
         serde_json::from_slice(&reply).map_err(|error| ClientError::Lost { why: error.to_string() })
     }
 
+    pub async fn confirm_token(&self, name: &str) -> Result<(), ClientError> {
+        check_name(name)?;
+        self.order(&format!("/v1/tokens/{name}/confirmation"), &(), Patience::Limited).await.map(drop)
+    }
+
     pub async fn revoke_token(&self, name: &str) -> Result<(), ClientError> {
         check_name(name)?;
         self.order(&format!("/v1/tokens/{name}/revocation"), &(), Patience::Limited).await.map(drop)

@@ -21,8 +21,15 @@ tokio::task_local! {
 pub(super) struct Caller {
     pub guard: Arc<Guard>,
     pub token: KnownToken,
-    /// An epoch that has the token, unless it is derived from the secret.
-    pub epoch: Option<u64>,
+    pub source: Source,
+}
+
+#[derive(Clone, Copy)]
+pub(super) enum Source {
+    /// An epoch that has the token.
+    Epoch(u64),
+    /// It is derived from the cluster's secret that followed this many others.
+    Secret(u64),
 }
 
 impl Caller {
@@ -37,15 +44,26 @@ impl Caller {
 
     /// Whether the token is still good, for all that this node knows.
     pub fn check(&self) -> Result<(), Fault> {
-        let has_it = |known: &[KnownToken]| known.iter().any(|it| it.digest == self.token.digest);
-        let is_known = match self.epoch {
-            Some(_) => self.guard.tokens.borrow().as_ref().is_some_and(|list| has_it(&list.tokens)),
-            None => has_it(&self.guard.keys.current().built_in),
+        if self.is_suspended()? { Err(Fault::Suspended) } else { Ok(()) }
+    }
+
+    /// The same, but it may be suspended. This node may yet hear that it has been confirmed.
+    pub fn check_exists(&self) -> Result<(), Fault> {
+        self.is_suspended().map(drop)
+    }
+
+    fn is_suspended(&self) -> Result<bool, Fault> {
+        let look = |known: &[KnownToken]| {
+            known.iter().find(|it| it.digest == self.token.digest).map(|it| it.info.suspended)
         };
-        match self.token.info.expires {
-            _ if !is_known => Err(Fault::Unauthorized),
-            Some(expires) if expires <= unix_time() => Err(Fault::Expired),
-            _ => Ok(()),
+        let is_suspended = match self.source {
+            Source::Epoch(_) => self.guard.tokens.borrow().as_ref().and_then(|list| look(&list.tokens)),
+            Source::Secret(_) => look(&self.guard.keys.current().built_in),
+        };
+        match (is_suspended, self.token.info.expires) {
+            (None, _) => Err(Fault::Unauthorized),
+            (_, Some(expires)) if expires <= unix_time() => Err(Fault::Expired),
+            (Some(is_suspended), _) => Ok(is_suspended),
         }
     }
 
@@ -59,9 +77,18 @@ impl Caller {
         }
     }
 
+    pub fn token_or_secret(&self) -> Grantee {
+        match self.source {
+            Source::Secret(number) => Grantee::secret(number),
+            Source::Epoch(_) => self.grantee().expect("a token is a grantee"),
+        }
+    }
+
+    /// Unset for the secret.
     pub fn grantee(&self) -> Option<Grantee> {
         let KnownToken { digest, info } = self.token.clone();
-        let (epoch, tenant) = (self.epoch?, self.token.tenant());
+        let Source::Epoch(epoch) = self.source else { return None };
+        let tenant = self.token.tenant();
         Some(Grantee { name: info.name, digest, epoch, prefix: info.prefix, expires: info.expires, tenant })
     }
 }

@@ -11,11 +11,13 @@ use axum::http::request::Parts;
 use axum::http::{HeaderValue, Method};
 use axum::middleware::Next;
 use axum::response::{IntoResponse, Response};
-use kelpie_node_api::{KnownToken, TokenList};
+use kelpie_node_api::{Control, KnownToken, Role, TokenList};
 use tokio::sync::watch;
 use tokio::time::timeout;
 
-use super::caller::Caller;
+use super::caller::{Caller, Source};
+use super::dashboard::DashboardKeys;
+use super::link::Link;
 use super::{Connection, READ_LIMIT, ServerKeys, policy};
 use crate::Fault;
 use crate::credentials::{Token, digest_of};
@@ -35,13 +37,19 @@ pub(super) struct Guard {
     pub keys: ServerKeys,
     /// Unset until the node has joined.
     pub tokens: watch::Receiver<Option<TokenList>>,
+    pub dashboard_keys: DashboardKeys,
     /// When this second began, and how many strangers have been refused in it.
     strangers: Mutex<(Instant, u32)>,
 }
 
 impl Guard {
     pub fn new(keys: ServerKeys, tokens: watch::Receiver<Option<TokenList>>) -> Self {
-        Self { keys, tokens, strangers: Mutex::new((Instant::now(), 0)) }
+        Self {
+            keys,
+            tokens,
+            dashboard_keys: DashboardKeys::generate(),
+            strangers: Mutex::new((Instant::now(), 0)),
+        }
     }
 
     async fn identify(self: &Arc<Self>, head: &Parts) -> Result<Caller, Fault> {
@@ -53,8 +61,9 @@ impl Guard {
             known.iter().find(|it| it.digest == digest).cloned().ok_or(Fault::Unauthorized)
         };
         let Some(token) = Token::parse(bearer) else {
-            let token = find(&self.keys.current().built_in, bearer.as_bytes())?;
-            return Ok(Caller { guard: self.clone(), token, epoch: None });
+            let digest = digest_of(bearer.as_bytes());
+            let secret = self.find_secret(|it| it.digest == digest);
+            return secret.or_else(|| self.identify_dashboard(bearer)).ok_or(Fault::Unauthorized);
         };
         let mut tokens = self.tokens.clone();
         // The epochs of a restored cluster may be lower than the token's, and have it all the same.
@@ -63,7 +72,31 @@ impl Guard {
         drop(timeout(SPREAD_TIMEOUT, tokens.wait_for(|list| !list.as_ref().is_some_and(is_behind))).await);
         let list = tokens.borrow();
         let list = list.as_ref().ok_or(Fault::Joining)?;
-        Ok(Caller { guard: self.clone(), token: find(&list.tokens, &token.secret)?, epoch: Some(list.epoch) })
+        Ok(Caller {
+            guard: self.clone(),
+            token: find(&list.tokens, &token.secret)?,
+            source: Source::Epoch(list.epoch),
+        })
+    }
+
+    fn find_secret(self: &Arc<Self>, is_it: impl Fn(&KnownToken) -> bool) -> Option<Caller> {
+        let keys = self.keys.current();
+        let (token, number) = keys.built_in.iter().zip(keys.retired..).find(|(it, _)| is_it(it))?;
+        Some(Caller { guard: self.clone(), token: token.clone(), source: Source::Secret(number) })
+    }
+
+    /// A dashboard's key stands for whoever asked for it, as a viewer, and so ends with their token or secret.
+    fn identify_dashboard(self: &Arc<Self>, key: &str) -> Option<Caller> {
+        let is_owner = self.dashboard_keys.owner_test(key)?;
+        let mut caller = self.find_secret(&is_owner).or_else(|| {
+            let list = self.tokens.borrow();
+            let list = list.as_ref()?;
+            let token = list.tokens.iter().find(|it| is_owner(it))?.clone();
+            Some(Caller { guard: self.clone(), token, source: Source::Epoch(list.epoch) })
+        })?;
+        caller.token.info.role = Role::Viewer;
+        caller.token.info.name = format!("(dashboard of {})", caller.token.info.name);
+        Some(caller)
     }
 
     fn may_log_stranger(&self) -> bool {
@@ -102,7 +135,11 @@ impl Drop for Entry {
     }
 }
 
-pub(super) async fn check(State(guard): State<Arc<Guard>>, request: Request, next: Next) -> Response {
+pub(super) async fn check<N: Control>(
+    State((guard, link)): State<(Arc<Guard>, Arc<Link<N>>)>,
+    request: Request,
+    next: Next,
+) -> Response {
     let connection = request.extensions().get::<Arc<Connection>>().expect("the server adds it").clone();
     let mut entry = Entry {
         is_due: false,
@@ -112,22 +149,23 @@ pub(super) async fn check(State(guard): State<Arc<Guard>>, request: Request, nex
         body: Bytes::new(),
         outcome: "unknown, since the caller left".into(),
     };
-    let mut response = match admit(&guard, &connection, request, &mut entry).await {
+    let mut response = match admit(&guard, &link, &connection, request, &mut entry).await {
         Ok((caller, request)) => caller.run(next.run(request)).await,
         Err(fault) => fault.into_response(),
     };
     let fault = response.extensions().get::<Fault>();
     entry.outcome = fault.map_or_else(|| response.status().to_string(), Fault::to_string);
     entry.is_due |= match fault {
-        Some(Fault::Unauthorized | Fault::Expired) => guard.may_log_stranger(),
+        Some(Fault::Unauthorized | Fault::Expired | Fault::Suspended) => guard.may_log_stranger(),
         _ => matches!(fault, Some(Fault::Forbidden { .. })),
     };
     response.headers_mut().insert(CACHE_CONTROL, HeaderValue::from_static("no-store"));
     response
 }
 
-async fn admit(
+async fn admit<N: Control>(
     guard: &Arc<Guard>,
+    link: &Link<N>,
     connection: &Connection,
     request: Request,
     entry: &mut Entry,
@@ -135,12 +173,20 @@ async fn admit(
     let (mut head, body) = request.into_parts();
     let caller = guard.identify(&head).await?;
     entry.who.clone_from(&caller.token.info.name);
-    caller.check()?;
+    caller.check_exists()?;
     connection.note_token(&caller.token);
     let Ok(Ok(body)) = timeout(READ_LIMIT, to_bytes(body, BODY_SIZE_MAX)).await else {
         return Err(Fault::Malformed { why: "the body is too long or too slow".into() });
     };
     entry.body = body.clone();
+    if matches!(caller.source, Source::Epoch(_)) {
+        // As the caller, so that the wait takes one of its own share of the calls. The job is dropped if the token ends first.
+        caller
+            .clone()
+            .run(link.refresh_tokens())
+            .await
+            .or_else(|fault| caller.check_exists().and(Err(fault)))?;
+    }
     caller.check()?;
 
     let parameters = head.extract::<RawPathParams>().await;

@@ -37,7 +37,7 @@ pub(super) struct Link<N> {
     calls: Shares,
     pub pace: Arc<super::pace::Pace>,
     pub loss_preview: Mutex<Option<LossPreview>>,
-    /// A copy of the node's, so that checking a token takes nothing from the thread that serves guests.
+    /// A copy of the node's, so that refusing a stranger takes nothing from the thread that serves guests.
     pub tokens: watch::Sender<Option<TokenList>>,
 }
 
@@ -94,6 +94,14 @@ impl<N: Control> Calls<N> {
 }
 
 impl<N: Control> Link<N> {
+    /// Returns once the server's copy of the tokens has every revocation from before the call.
+    pub async fn refresh_tokens(&self) -> Result<(), Fault> {
+        let epoch = self.ask(|node| async move { node.refresh_tokens().await }).await?;
+        let (epoch, mut tokens) = (epoch.map_err(|_| Fault::TokenUnchecked)?, self.tokens.subscribe());
+        let caught_up = tokens.wait_for(|list| list.as_ref().is_some_and(|list| list.epoch >= epoch));
+        tokio::time::timeout(CALL_LIMIT, caught_up).await.map(drop).map_err(|_| Fault::Busy)
+    }
+
     /// Gives an epoch that has the change. It holds at this node by then.
     pub async fn change_tokens(
         &self,
@@ -149,7 +157,7 @@ impl<N: 'static> Link<N> {
         // The job keeps it, since a command runs on when its caller hangs up.
         let share = tenant.map(|_| self.calls.take(tenant).ok_or(Fault::Busy)).transpose()?;
         let job: Job<N> = Box::new(move |node| {
-            if answer.is_closed() || caller.is_some_and(|caller| caller.check().is_err()) {
+            if answer.is_closed() || caller.is_some_and(|caller| caller.check_exists().is_err()) {
                 return std::future::ready(()).boxed_local();
             }
             job(node, answer).map(|()| drop(share)).boxed_local()
@@ -220,11 +228,18 @@ mod tests {
         let guard = Arc::new(Guard::new(keys, link.tokens.subscribe()));
         let mut counts = Vec::new();
         for (number, role) in [(1, Role::Viewer), (2, Role::VmHost), (3, Role::Administrator)] {
-            let info = TokenInfo { name: "t".into(), role, node: None, prefix: None, expires: None };
+            let info = TokenInfo {
+                name: "t".into(),
+                role,
+                node: None,
+                prefix: None,
+                expires: None,
+                suspended: false,
+            };
             let caller = Caller {
                 guard: guard.clone(),
                 token: KnownToken { digest: [number; 32], info },
-                epoch: Some(1),
+                source: super::super::caller::Source::Epoch(1),
             };
             let calls = std::iter::from_fn(|| link.run(|_| async {}).ok());
             counts.push(caller.run(async { calls.count() }).await);

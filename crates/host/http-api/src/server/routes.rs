@@ -38,7 +38,8 @@ pub(super) type Answer<T> = Result<Json<T>, Fault>;
         ping, about, arrivals::receive, counters, status, administer, stakes, loss_preview, note_loss_preview,
         drives, change_drive, check_leaks, disks, disk, snapshots, diff::diff, locate,
         url, ticket, execute, reserve, check_disk, session::open, metrics::scrape,
-        tokens::list, tokens::create, tokens::revoke, insight::space, insight::loads, insight::disk_load,
+        tokens::list, tokens::create, tokens::confirm, tokens::revoke, super::dashboard::key,
+        insight::space, insight::loads, insight::disk_load,
         insight::events, insight::traffic, insight::disk_metrics
     )
 )]
@@ -75,6 +76,8 @@ pub(super) fn routers<N: Control>(link: Arc<Link<N>>, keys: super::ServerKeys) -
     let over_tls = Router::new()
         .route("/v1/tokens", get(tokens::list).post(tokens::create::<N>))
         .route("/v1/tokens/{name}/revocation", post(tokens::revoke::<N>))
+        .route("/v1/tokens/{name}/confirmation", post(tokens::confirm::<N>))
+        .route("/v1/node/dashboard-key", get(dashboard::key))
         .route("/v1/node", get(about::<N>))
         .route("/v1/node/arrivals", post(arrivals::receive::<N>))
         .route("/v1/node/counters", get(counters::<N>))
@@ -104,7 +107,7 @@ pub(super) fn routers<N: Control>(link: Arc<Link<N>>, keys: super::ServerKeys) -
         .route_layer(strict)
         .route_layer(middleware::from_fn(redact::refusals))
         .route_layer(middleware::from_fn(crate::fault::name_subject))
-        .route_layer(middleware::from_fn_with_state(guard.clone(), guard::check))
+        .route_layer(middleware::from_fn_with_state((guard.clone(), link.clone()), guard::check::<N>))
         .merge(open)
         .merge(dashboard::router())
         .fallback(async || Fault::NoSuchCall)
@@ -324,12 +327,8 @@ async fn url<N: Control>(
     Query(at): Query<AtNode>,
 ) -> Answer<DiskUrl> {
     check_export_name(&name)?;
-    let url = link.ask(|node| async move {
-        match caller.grantee() {
-            Some(grantee) => node.url_for(&name, at.node.as_deref(), grantee).await,
-            None => node.url(&name, at.node.as_deref()).await,
-        }
-    });
+    let url = link
+        .ask(|node| async move { node.url_for(&name, at.node.as_deref(), caller.token_or_secret()).await });
     Ok(Json(url.await??))
 }
 

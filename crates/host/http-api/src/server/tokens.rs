@@ -42,7 +42,14 @@ fn settle(NewToken { name, role, node, prefix, expires_in }: NewToken) -> Result
         return Err(Refusal::BadToken { why: why.into() });
     }
     let node = (role == Role::VmHost).then(|| node.unwrap_or_else(|| name.clone()));
-    Ok(TokenInfo { name, role, node, prefix, expires: expires_in.map(|it| unix_time() + u64::from(it)) })
+    Ok(TokenInfo {
+        name,
+        role,
+        node,
+        prefix,
+        expires: expires_in.map(|it| unix_time() + u64::from(it)),
+        suspended: false,
+    })
 }
 
 /// Every token, by name, without its secret.
@@ -71,6 +78,20 @@ pub(super) async fn create<N: Control>(
     // If the voters revoked the caller first, this node knows by now. Nobody then learns the secret, so it opens nothing.
     caller.check().map_err(|_| Fault::Unknown)?;
     Ok(Json(IssuedToken { token: Token { epoch, ..token }.to_string(), info }))
+}
+
+/// Says that a suspended token had not been revoked, so that it works again.
+#[utoipa::path(post, path = "/v1/tokens/{name}/confirmation", operation_id = "confirm_token",
+    params(("name" = String, Path), EpochSeen),
+    responses((status = 200, description = "Done"), (status = "default", body = Failure)))]
+pub(super) async fn confirm<N: Control>(
+    State(link): Node<N>,
+    Path(name): Path<String>,
+    Query(seen): Query<EpochSeen>,
+) -> Result<Json<()>, Fault> {
+    check_name(&name)?;
+    link.change_tokens(seen.epoch, async move |node, epoch| node.confirm_token(&name, epoch).await).await?;
+    Ok(Json(()))
 }
 
 /// Ends a token for good, and frees its name.

@@ -21,8 +21,16 @@ pub enum Command {
     /// Go over to the new secret that every host has been given, and refuse the old one for good
     ///
     /// First put the new one beside each host's secret file, under the same name with `.new` added. Afterwards, move it
-    /// over the old. Nothing restarts, and tokens keep working.
-    ChangeSecret,
+    /// over the old. Nothing restarts. No node can tell a thief's token from another, so say which kind of change it is.
+    #[command(group = clap::ArgGroup::new("why").required(true))]
+    ChangeSecret {
+        /// Nobody else has had the old one: tokens, URLs and saved certificates keep working
+        #[arg(long, group = "why")]
+        routine: bool,
+        /// Somebody may have: also end every token and URL, and all trust in the old certificate. VMs keep running
+        #[arg(long, group = "why")]
+        leaked: bool,
+    },
     /// After a power cut, go on without the hosts that are missing: say that no running host's files have been restored
     ///
     /// Every disk that has four of its five keepers running is then served, and loses nothing even if one of those was
@@ -60,7 +68,7 @@ impl Command {
     pub async fn run(self, client: &Client, output: Output) -> Result {
         match self {
             Self::Restart(restart) => Box::pin(restart.run(client, output)).await,
-            Self::ChangeSecret => change_secret(client, output).await,
+            Self::ChangeSecret { leaked, .. } => change_secret(client, leaked, output).await,
             Self::Upgrade => {
                 client.administer(ClusterCommand::Upgrade).await?;
                 output.done("The cluster uses the newest format that its nodes have.")
@@ -98,6 +106,14 @@ impl Command {
 /// A sentence to end a command after which the cluster may have an older epoch, and so lack a revocation.
 async fn valid_tokens(client: &Client) -> String {
     let names = match client.tokens().await {
+        Ok(tokens) if tokens.iter().any(|token| token.suspended) => {
+            let names =
+                Vec::from_iter(tokens.into_iter().filter(|it| it.suspended).map(|it| it.name)).join(", ");
+            return format!(
+                " A revocation may have been lost, so these tokens are suspended: {names}. Run `kelpie token confirm` \
+                 on those that are still wanted, and revoke the rest."
+            );
+        }
         Ok(tokens) if tokens.is_empty() => return String::new(),
         Ok(tokens) => Vec::from_iter(tokens.into_iter().map(|token| token.name)).join(", "),
         Err(_) => "see `kelpie token list`".into(),
@@ -105,17 +121,27 @@ async fn valid_tokens(client: &Client) -> String {
     format!(" A revocation may have been lost, so check the tokens that are valid now: {names}.")
 }
 
-async fn change_secret(client: &Client, output: Output) -> Result {
+async fn change_secret(client: &Client, has_leaked: bool, output: Output) -> Result {
     // Asked first, since this command's own secret may be the old one.
     let nodes = client.status().await.map_err(kelpie_http_api::ClientError::in_change)?.nodes;
     let absent: Vec<_> = nodes.into_iter().filter(|node| !node.reporting).map(|node| node.name).collect();
-    client.administer(ClusterCommand::ChangeSecret).await?;
+    client
+        .administer(if has_leaked {
+            ClusterCommand::ChangeLeakedSecret
+        } else {
+            ClusterCommand::ChangeSecret
+        })
+        .await?;
     let mut message = "The old secret is retired. Move the new one's file over it, on every host.".to_owned();
     if !absent.is_empty() {
         message += &format!(" These are away, and need the new one to return: {}.", absent.join(", "));
     }
-    message += " Tokens and URLs still work. If the old secret has leaked, run `kelpie token revoke` for each token, \
-        and `kelpie cluster restart`.";
+    message += if has_leaked {
+        " Every token and URL has ended. Make new tokens, and save `kelpie certificate` again. Reservations stay, so \
+         check that each is a VM of yours."
+    } else {
+        " Tokens and URLs still work."
+    };
     output.show_changed(&json!({"done": true, "absent": absent}), |_| message)
 }
 

@@ -38,7 +38,9 @@ impl Mirror {
     pub async fn run(self, from: &Client, output: Output) -> Result {
         let (to, destination) = self.other_cluster(from.changes())?;
         let mut stop = pin!(stop_request()?);
-        if let Err(ClientError::Fault(Fault::Unauthorized | Fault::Expired)) = to.about().await {
+        if let Err(ClientError::Fault(Fault::Unauthorized | Fault::Expired | Fault::Suspended)) =
+            to.about().await
+        {
             return Err(Error::failed(format!(
                 "{} did not accept the token; check --to-token-file",
                 self.to

@@ -1,7 +1,7 @@
 //! `kelpie token`.
 
 use kelpie_http_api::{Client, NewToken};
-use kelpie_node_api::TokenInfo;
+use kelpie_node_api::{Refusal, TokenInfo};
 
 use crate::error::{Error, Result};
 use crate::output::{Output, headed, note};
@@ -42,6 +42,11 @@ pub enum Command {
     /// List the tokens, without their secrets
     #[command(visible_alias = "ls")]
     List,
+    /// Let suspended tokens work again, after a restore or `accept-loss`: say that they had not been revoked
+    Confirm {
+        #[arg(required = true)]
+        names: Vec<String>,
+    },
     /// End a token for good
     Revoke { name: String },
 }
@@ -72,6 +77,16 @@ impl Command {
                 })
             }
             Self::List => output.show(&client.tokens().await?, |tokens| describe(tokens)),
+            Self::Confirm { names } => {
+                let known = client.tokens().await.map_err(kelpie_http_api::ClientError::in_change)?;
+                if let Some(name) = names.iter().find(|&name| known.iter().all(|it| it.name != *name)) {
+                    return Err(Error::failed(format!("{name}: {}", Refusal::NoSuchToken)));
+                }
+                for name in &names {
+                    client.confirm_token(name).await?;
+                }
+                output.done(format!("These tokens work again: {}.", names.join(", ")))
+            }
             Self::Revoke { name } => {
                 client.revoke_token(&name).await?;
                 output.done(format!("The token {name} is revoked."))
@@ -81,9 +96,10 @@ impl Command {
 }
 
 fn describe(tokens: &[TokenInfo]) -> String {
-    let row = |TokenInfo { name, role, node, prefix, expires }: TokenInfo| {
+    let row = |TokenInfo { name, role, node, prefix, expires, suspended }: TokenInfo| {
         let [node, prefix] = [node, prefix].map(|text| text.unwrap_or("-".into()));
-        [name, role.to_string(), node, prefix, expires.map_or("never".into(), date)]
+        let state = if suspended { "suspended" } else { "-" };
+        [name, role.to_string(), node, prefix, expires.map_or("never".into(), date), state.into()]
     };
-    headed(["NAME", "ROLE", "NODE", "PREFIX", "EXPIRES"], tokens.iter().cloned().map(row))
+    headed(["NAME", "ROLE", "NODE", "PREFIX", "EXPIRES", "STATE"], tokens.iter().cloned().map(row))
 }

@@ -146,7 +146,7 @@ impl Secrets {
         let Some((newest, older)) = secrets.split_last() else {
             // Other threads answer until the process has ended.
             let nobodys = Secret::generate();
-            self.api.replace(&api_key(&nobodys), &[], Vec::new());
+            self.api.replace(&api_key(&nobodys), &[], 0, Vec::new());
             self.keyring.replace(&[nobodys]);
             return Err(RETIRED).on("use", &self.path);
         };
@@ -157,7 +157,8 @@ impl Secrets {
         self.keyring.replace(&secrets);
         let own = describe(&secrets).older.into_iter().map(|it| it.endorsement);
         let endorsements = retired.endorsements.iter().cloned().chain(own).collect();
-        self.api.replace(&api_key(newest), &Vec::from_iter(older.iter().map(api_key)), endorsements);
+        let older = Vec::from_iter(older.iter().map(api_key));
+        self.api.replace(&api_key(newest), &older, retired.ids.len() as u64, endorsements);
         if !self.published.replace(state).0.is_empty() {
             let (accepted, retired) = (secrets.len(), retired.ids.len());
             tracing::info!(accepted, retired, "the node's secrets have changed");

@@ -134,7 +134,8 @@ fn the_dashboard_shows_a_running_cluster_in_a_browser() {
     let image = cluster.fill("vm", MIB);
     let load = Load::start(cluster.connect(1, "vm"), image);
     let script = concat!(env!("CARGO_MANIFEST_DIR"), "/../http-api/tests/dashboard.mjs");
-    cluster.shell("$KELPIE dashboard-key --secret-file secret > key");
+    cluster
+        .shell(&format!("$KELPIE dashboard-key --secret-file secret --api {} > key", cluster.flag(0, "api")));
     cluster.shell(&format!("node '{script}' {} key picture.png dark 1", cluster.flag(0, "api")));
     load.finish();
 }

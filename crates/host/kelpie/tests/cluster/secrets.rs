@@ -27,7 +27,7 @@ fn change_secret(cluster: &Cluster) {
         |node| status_with(cluster, node, "KELPIE_SECRET_FILE=old").stderr.contains("no such token");
     until(
         "the change",
-        || cluster.try_run("cluster change-secret"),
+        || cluster.try_run("cluster change-secret --routine"),
         |it| it.code == Some(0) || is_refused(0),
     );
     until("all to refuse the old secret", || cluster.awake().into_iter().all(is_refused), |&all| all);
@@ -42,7 +42,7 @@ fn the_secret_changes_under_load_with_one_host_down_and_one_restarting() {
     cluster.await_state(5, "down");
     cluster.shell("cp secret old; $KELPIE secret >secret.new");
     give_new_secret(&cluster, &[0, 1, 2]);
-    let refusal = || cluster.try_run("cluster change-secret").exits(1);
+    let refusal = || cluster.try_run("cluster change-secret --routine").exits(1);
     until("a refusal that names the rest", refusal, |it| it.stderr.contains("missing on n"));
     // A command that has both, and a node that starts with both, reach those that have only the old.
     cluster.via(4, "disk list");
@@ -117,46 +117,59 @@ fn a_new_secret_ends_with_its_files_and_the_cluster_does_not_go_over_to_it() {
     let codes = || [0, 1, 2].map(|node| status_with(&cluster, node, "KELPIE_SECRET_FILE=offered").code);
     until("all to take it", codes, |codes| *codes == [Some(0); 3]);
     cluster.shell("rm secret-?.new");
-    cluster.try_run("cluster change-secret").exits(1);
+    cluster.try_run("cluster change-secret --routine").exits(1);
     until("all to refuse it", codes, |codes| *codes == [Some(1); 3]);
-    cluster.try_run("cluster change-secret").exits(1).says("no node has a new secret");
+    cluster.try_run("cluster change-secret --routine").exits(1).says("no node has a new secret");
     cluster.await_ok();
 }
 
 /// Bug 2021.
 #[test]
-fn a_change_names_what_outlasts_it_and_those_steps_end_all_of_that() {
-    let mut cluster = start(3);
-    ["a", "b"].iter().for_each(|disk| _ = cluster.run(&format!("disk create {disk} --size 1M")));
-    let token = cluster.run("token create planted --role viewer")["token"].as_str().unwrap().to_owned();
-    let exports = ["a", "b"].map(|disk| cluster.export(0, disk));
-    let mut held = cluster.try_connect(0, &exports[1]).unwrap();
-    cluster.shell("$KELPIE secret >secret.new");
-    give_new_secret(&cluster, &[0, 1, 2]);
-    let line = format!("$KELPIE --api {} --secret-file secret cluster change-secret", cluster.flag(0, "api"));
-    let said = until("the change", || cluster.try_shell(&line), |it| it.code != Some(1)).stdout;
-    assert!(said.contains("kelpie token revoke") && said.contains("kelpie cluster restart"), "{said}");
-
-    cluster.shell("mv secret.new secret");
-    cluster.run("token revoke planted");
-    cluster.stop(0);
-    cluster.revive(&[0]);
-    cluster.await_ok();
-    status_with(&cluster, 0, &format!("KELPIE_TOKEN={token}")).exits(1);
-    assert!(held.read(0, 512).is_err() && exports.iter().all(|it| cluster.try_connect(0, it).is_err()));
-}
-
-// Known issue: bug 2021.
-#[test]
-#[should_panic(expected = "a URL outlived the secret that asked for it")]
-fn an_unused_url_ends_with_the_secret_that_asked_for_it() {
+fn a_change_after_a_leak_ends_every_token_and_url_and_no_vm() {
     let cluster = start(3);
-    cluster.run("disk create a --size 1M");
-    let export = cluster.export(0, "a");
-    cluster.shell("cp secret old; $KELPIE secret >secret.new");
-    give_new_secret(&cluster, &[0, 1, 2]);
+    let image = cluster.fill("vm", MIB);
+    let vm = Load::start(cluster.connect_reserved(1, "vm"), image);
+    ["a", "b", "c"].iter().for_each(|disk| _ = cluster.run(&format!("disk create {disk} --size 1M")));
+    let token = issue(&cluster, "planted --role administrator");
+    let at_n2 = cluster.via(0, "disk url c --node n2")["export"].as_str().unwrap().to_owned();
+    let exports = [(0, cluster.export(0, "a")), (0, cluster.export(0, "b")), (2, at_n2)];
+    let mut held = cluster.try_connect(0, &exports[1].1).unwrap();
+    let prepare = || {
+        cluster.shell(
+            "$KELPIE certificate --secret-file secret >ca.pem; cp secret old; $KELPIE secret >secret.new",
+        );
+        give_new_secret(&cluster, &[0, 1, 2]);
+    };
+    let tidy = || cluster.shell("for file in secret secret-?; do mv $file.new $file; done");
+
+    // Only the operator knows which kind it is, and a routine one ends nothing.
+    prepare();
+    cluster.try_run("cluster change-secret").exits(2).says("--leaked");
     change_secret(&cluster);
-    assert!(cluster.try_connect(0, &export).is_err(), "a URL outlived the secret that asked for it");
+    tidy();
+    with_token(&cluster, 0, &token, "status").exits(0);
+    held.read(0, 512).unwrap();
+
+    prepare();
+    cluster.run("cluster change-secret --leaked");
+    tidy();
+    let fresh = cluster.export(1, "a");
+    until("the connection to end", || held.read(0, 512).is_err(), |&has_ended| has_ended);
+    for (node, export) in &exports {
+        let refusal = || cluster.try_connect(*node, export).err().unwrap_or_default();
+        until("a URL to end with the secret that asked for it", refusal, |why| why.contains("has ended"));
+    }
+    let url = format!("https://{}/v1/disks", cluster.flag(0, "api"));
+    let curl =
+        |trust| cluster.try_shell(&format!("curl -sSf --noproxy '*' {trust} --oauth2-bearer {token} {url}"));
+    curl("--insecure").says("401");
+    curl("--cacert ca.pem").exits(60);
+    assert!(cluster.names("token list").is_empty());
+
+    cluster.try_connect(1, &fresh).unwrap();
+    with_token(&cluster, 1, &issue(&cluster, "planted --role viewer"), "status").exits(0);
+    vm.await_progress();
+    vm.finish();
 }
 
 /// Gives a cluster whose folders have gone back to before a change of its secret, and a token from before both.
@@ -166,6 +179,7 @@ fn restore_to_before_a_change() -> (Cluster, String) {
     all.iter().for_each(|&node| cluster.stop(node));
     let folders = Vec::from_iter(all.iter().map(|&node| cluster.data(node).display().to_string())).join(" ");
     cluster.shell(&format!("for folder in {folders}; do cp -a $folder $folder.backup; done"));
+    all.iter().for_each(|&node| cluster.back_up_anchor(node));
     cluster.revive(&all);
     cluster.await_ok();
     cluster.shell("cp secret old; $KELPIE secret >secret.new");
@@ -175,6 +189,7 @@ fn restore_to_before_a_change() -> (Cluster, String) {
     with_token(&cluster, 0, &token, "disk list").exits(0);
     cluster.cut_power(&all);
     cluster.shell(&format!("for folder in {folders}; do rm -r $folder; mv $folder.backup $folder; done"));
+    all.iter().for_each(|&node| cluster.restore_anchor(node));
     cluster.revive(&all);
     let node = cluster.await_unconfirmed();
     until("the confirmation", || cluster.try_via(node, "cluster confirm-voter"), |it| it.code == Some(0));

@@ -323,12 +323,11 @@ fn a_misspelt_node_or_a_control_character_in_a_path_is_refused_at_once() {
     }
 }
 
-// Known issue: bug 2020.
+/// Bug 2020.
 #[test]
-#[should_panic(expected = "a restore brought a revoked token back")]
 fn a_revoked_token_stays_out_after_a_restore() {
     let Shop { mut cluster, token, .. } = Shop::start();
-    let all = cluster.all();
+    let (wanted, all) = (issue(&cluster, "wanted --role viewer"), cluster.all());
     all.iter().for_each(|&node| cluster.stop(node));
     let folders = Vec::from_iter(all.iter().map(|&node| cluster.data(node).display().to_string())).join(" ");
     cluster.shell(&format!("for folder in {folders}; do cp -a $folder $folder.backup; done"));
@@ -341,10 +340,29 @@ fn a_revoked_token_stays_out_after_a_restore() {
     all.iter().for_each(|&node| cluster.restore_anchor(node));
     cluster.revive(&all);
     let node = cluster.await_unconfirmed();
+    with_token(&cluster, node, &token, "disk list").exits(1).says("hasn't been revoked");
     let line =
         format!("$KELPIE --secret-file secret --api {} cluster confirm-voter", cluster.flag(node, "api"));
     let shown = until("the confirmation", || cluster.try_shell(&line), |it| it.code == Some(0)).stdout;
-    assert!(shown.contains("valid now: shop"), "the operator wasn't told: {shown}");
-    let outcome = with_token(&cluster, 0, &token, "token list");
-    assert!(outcome.stderr.contains("knows no such token"), "a restore brought a revoked token back");
+    assert!(shown.contains("suspended: shop, wanted"), "the operator wasn't told: {shown}");
+    cluster.await_ok();
+    with_token(&cluster, 1, &wanted, "disk list").exits(1).says("kelpie token confirm");
+    cluster.try_via(0, "token confirm wanted misspelt").exits(1).says("no such token");
+    cluster.via(0, "token confirm wanted");
+    for node in all {
+        with_token(&cluster, node, &wanted, "disk list").exits(0);
+        with_token(&cluster, node, &token, "disk list").exits(1).says("is suspended");
+    }
+}
+
+/// Bug 2487.
+#[test]
+fn a_node_that_hears_no_voters_takes_the_secret_and_no_token() {
+    let Shop { mut cluster, token, .. } = Shop::start();
+    with_token(&cluster, 0, &token, "disk list").exits(0);
+    cluster.freeze(&[1, 2]);
+    with_token(&cluster, 0, &token, "disk list").exits(1).says("use the cluster's secret");
+    cluster.via(0, "token list");
+    cluster.thaw(&[1, 2]);
+    with_token(&cluster, 0, &token, "disk list").exits(0);
 }

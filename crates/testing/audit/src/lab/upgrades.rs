@@ -123,7 +123,7 @@ impl Nemesis<'_> {
         let deadline = self.recorder.journal.now() + self.recorder.load.settle * SECOND;
         let mut may_have_happened = false;
         loop {
-            let Outcome { exit, stderr, .. } = self.order("cluster change-secret");
+            let Outcome { exit, stderr, .. } = self.order("cluster change-secret --routine");
             may_have_happened |= exit == Some(3);
             if exit == Some(0) || (may_have_happened && stderr.contains("no node has a new secret")) {
                 self.recorder.tally("secrets changed");

@@ -9,7 +9,7 @@ use std::time::Duration;
 use futures::{StreamExt, stream};
 use kelpie_epoch::{Feature, View, survivors_needed};
 use kelpie_log::KnownRoster;
-use kelpie_membership::{Awaited, Margin, OrderTicket, Request, RequestError};
+use kelpie_membership::{Awaited, Margin, OrderTicket, Request, RequestError, SecretChange};
 use kelpie_node_api::{ClusterCommand, Error, Refusal};
 use kelpie_peers::{Call, Handling, Kind, WhileAlive, policy};
 use kelpie_types::{LogId, NodeId, Recent};
@@ -165,7 +165,10 @@ impl Node {
                 }
             },
             ClusterCommand::ChangeSecret => {
-                return self.membership.change_secret(ticket).await.map_err(unready);
+                return self.membership.change_secret(SecretChange::Routine, ticket).await.map_err(unready);
+            }
+            ClusterCommand::ChangeLeakedSecret => {
+                return self.membership.change_secret(SecretChange::Leaked, ticket).await.map_err(unready);
             }
             ClusterCommand::RecoveryRate { rate } => Request::RecoveryRate(rate),
             ClusterCommand::ScrubRate { rate } => Request::ScrubRate(rate),
