@@ -25,6 +25,8 @@ From format 12, an epoch suspends every token if it is forced, or if three of it
 | Go by the votes that count as copies | Not enough: a rebooted voter also counts so while it lacks its anchor's evidence, or a majority of the hosts. So the proposer asks those voters which it is |
 | Revoke them all | Not built: every host's token would have to be made and handed out again, in a disaster |
 
+At first `confirm-voter` could name suspended tokens as valid, in one of three runs: it listed them before the new era was stored, and so in view. An order now waits for that.
+
 Folders that were only moved look the same as restored ones, so that suspends tokens too.
 
 ## What is left

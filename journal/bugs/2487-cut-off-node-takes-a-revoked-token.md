@@ -4,7 +4,7 @@ Status: partly fixed.
 
 Harm: security.
 
-Known issue: A revoked token's transfer or NBD connection that is already open stays open at a node that is cut off, until that hears of the revocation. Before `cluster upgrade`, such a node takes its new calls too. After a revocation, stop any node that `status` shows as down.
+Known issue: A revoked token's transfer or NBD connection that is already open stays open at a node that is cut off, until that hears of the revocation, and the token can read that node's counters of disks. Before `cluster upgrade`, such a node takes its new calls too. After a revocation, stop any node that `status` shows as down.
 
 ## How it showed
 
@@ -26,13 +26,15 @@ That had been turned down because hooks and the dashboard would stop with the vo
 | The same, leaving out voters that have accepted a revocation or new voters | Built. Leaving out any that has accepted anything would stop tokens whenever agreement waits |
 | A lease, or a revocation that waits for every node | Not built. One rests on clocks, and one dead host holds the other up |
 
-A node runs one check at a time for all its waiting calls, 4 ms apart at least, so a tenant can't make it send the voters more than 250 a second. That bound is by design; the cost in a large cluster hasn't been measured.
+A node runs one check at a time for all its waiting calls, 4 ms apart at least, so a tenant can't make it send the voters more than 250 a second. On six local nodes, on three cores of a busy machine, the median of 200 calls of `GET /v1/node` was 2.6 ms with a check and 1.5 without, at 20 ms apart. Back to back it was 4.9 and 0.2. That is one run, and no large cluster has been measured.
 A tenant's wait takes one of its share of the calls.
 
 ## What is left
 
 A connection that is open isn't checked again. Its node learns of the revocation from any peer that knows, so this takes a node whose keepers are cut off with it, or reads of a snapshot that it can serve on its side.
 Closing connections when the voters fall silent would fail every tool and mirror in such an outage, and make I/O depend on the voters.
+
+Nor is `GET /v1/node/disk-metrics` checked. At first it was, and `a_hung_disk_is_first_in_top_and_only_a_token_sees_its_name_in_metrics` failed: monitoring went blind in the very outage that it should report.
 
 ## Tests
 

@@ -79,13 +79,17 @@ impl Node {
                 }
             }
             drop(next);
-            // No view has a new era until that is stored.
-            let number = self.ledger().number;
-            let _ = self.views.subscribe().wait_for(|view| view.number >= number).await;
+            self.until_epoch_is_in_view().await;
         };
         rt.timeout(CHECK_TIMEOUT + self.timeout_slack(), checking)
             .await
             .map_err(|_| RequestError::Unavailable)
+    }
+
+    /// No view has a new era until that is stored, and a suspension always comes with one.
+    pub async fn until_epoch_is_in_view(&self) {
+        let number = self.ledger().number;
+        let _ = self.views.subscribe().wait_for(|view| view.number >= number).await;
     }
 
     /// Whether a majority have this node's epoch, and no doubts. It gives up when the node gets another.

@@ -316,7 +316,12 @@ impl Node {
             }
             Ok(())
         };
-        self.env.rt.timeout(LIMIT, asking).await.unwrap_or(Err(RequestError::Unknown))
+        self.env.rt.timeout(LIMIT, asking).await.unwrap_or(Err(RequestError::Unknown))?;
+        // The operator is next told which tokens are suspended.
+        if self.ledger().tokens.values().any(|token| token.role.is_suspended()) {
+            let _ = self.env.rt.timeout(crate::node::CALL_LIMIT, self.until_epoch_is_in_view()).await;
+        }
+        Ok(())
     }
 
     /// The members that answer, voters and `lost` first. This node catches up with the newest of them.

@@ -179,7 +179,14 @@ async fn admit<N: Control>(
         return Err(Fault::Malformed { why: "the body is too long or too slow".into() });
     };
     entry.body = body.clone();
-    if matches!(caller.source, Source::Epoch(_)) {
+    caller.check_exists()?;
+
+    let parameters = head.extract::<RawPathParams>().await;
+    let parameters = parameters.map_err(|rejection| Fault::Malformed { why: rejection.body_text() })?;
+    let parameter = parameters.iter().next().map_or("", |(_, value)| value);
+    let route = head.extensions.get::<MatchedPath>().expect("this layer is on routes").as_str();
+    policy::check_call(&caller.token.info, &head.method, route, parameter)?;
+    if matches!(caller.source, Source::Epoch(_)) && policy::needs_voters(route) {
         // As the caller, so that the wait takes one of its own share of the calls. The job is dropped if the token ends first.
         caller
             .clone()
@@ -188,12 +195,6 @@ async fn admit<N: Control>(
             .or_else(|fault| caller.check_exists().and(Err(fault)))?;
     }
     caller.check()?;
-
-    let parameters = head.extract::<RawPathParams>().await;
-    let parameters = parameters.map_err(|rejection| Fault::Malformed { why: rejection.body_text() })?;
-    let parameter = parameters.iter().next().map_or("", |(_, value)| value);
-    let route = head.extensions.get::<MatchedPath>().expect("this layer is on routes").as_str();
-    policy::check_call(&caller.token.info, &head.method, route, parameter)?;
     if connection.silent_for() > DELAY_MAX {
         return Err(Fault::Busy);
     }

@@ -38,6 +38,11 @@ fn rule(method: &Method, route: &str) -> (&'static [Role], Subject) {
     }
 }
 
+/// Whether a token must first be checked with the voters. Alerts rest on a node's own counters, above all in an outage.
+pub(super) fn needs_voters(route: &str) -> bool {
+    route != "/v1/node/disk-metrics"
+}
+
 /// `parameter` is the one in the call's path, decoded.
 pub(super) fn check_call(
     caller: &TokenInfo,
