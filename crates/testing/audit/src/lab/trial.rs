@@ -80,7 +80,8 @@ impl Trial {
             journal.log(Event::Needed((*name).into()));
         }
         let kelpie = Kelpie {
-            binary: self.options.kelpie.clone(),
+            // An upgrade begins by installing the new package everywhere, so the command is new before any node is.
+            binary: self.options.next.as_ref().unwrap_or(&self.options.kelpie).clone(),
             secret_file: self.secret_file(),
             members: (0..hosts).map(|node| self.endpoint(node)).collect::<Vec<_>>().into(),
         };

@@ -16,6 +16,7 @@ struct Page {
 }
 
 /// Saves 1, and then 2 on n0, n1 and n2 alone, as the last frame of each, and cuts the power. Gives the pages of those frames.
+/// No anchor has heard of them, as none has of a frame that is being written, or that is under a second old.
 async fn write_a_last_frame(cluster: &Cluster) -> [Vec<Page>; 3] {
     let guest = create(cluster, "disk", 1).await;
     write_block(&guest, 0, 1).await;
@@ -31,8 +32,10 @@ async fn write_a_last_frame(cluster: &Cluster) -> [Vec<Page>; 3] {
         pages
     };
     let before = [0, 1, 2].map(|node| (node, pages(node)));
+    let anchors = [0, 1, 2].map(|node| cluster.machine(node).anchor()).map(|it| (it.copy(), it));
     write_block(&guest, 0, 2).await;
     cut_power(cluster);
+    anchors.iter().for_each(|(image, anchor)| anchor.restore(image));
     before.map(|(node, before)| {
         let after = pages(node);
         let changed = before.into_iter().filter(|(at, page)| after[at] != *page);

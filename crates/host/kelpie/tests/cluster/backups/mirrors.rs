@@ -221,22 +221,22 @@ fn a_mirror_keeps_its_last_copy_of_a_lost_site_and_of_a_history_that_was_undone(
     rebuilt.run(&mirror(&second));
     assert_has_copy(&second, &of_lost_site);
 
-    let while_off = |cluster: &mut Cluster, line: &str| {
+    let while_off = |cluster: &mut Cluster, line: &str, for_anchor: fn(&Cluster, usize)| {
         cluster.cut_power(&cluster.all());
-        cluster
-            .all()
-            .into_iter()
-            .for_each(|node| drop(cluster.shell(&format!("it={}; {line}", cluster.data(node).display()))));
+        for node in cluster.all() {
+            cluster.shell(&format!("it={}; {line}", cluster.data(node).display()));
+            for_anchor(cluster, node);
+        }
         cluster.revive(&cluster.all());
         cluster.confirm_voters();
         cluster.await_ok();
     };
-    while_off(&mut rebuilt, "cp -a $it $it.copy");
+    while_off(&mut rebuilt, "cp -a $it $it.copy", Cluster::back_up_anchor);
     let mut undone = early.clone();
     undone.scribble(&mut rebuilt.connect(0, "vm"), 0, BLOCK);
     rebuilt.run(&mirror(&second));
     assert_eq!(second.names("snapshot list vm").len(), 2, "a power cut ends no history");
-    while_off(&mut rebuilt, "rm -r $it; mv $it.copy $it");
+    while_off(&mut rebuilt, "rm -r $it; mv $it.copy $it", Cluster::restore_anchor);
     for _ in 0..2 {
         rebuilt.run(&mirror(&second));
     }
