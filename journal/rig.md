@@ -19,7 +19,7 @@ The new rows bear that out: the main number is 42 to 59 ms, where tmpfs had 12 t
 - **Reads never reached the drive.** One guest makes 80% of the reads, and its 32 MiB fit the gateway's cache. Holders were 2% of the wait at most, and the capped row's calm reads had a p99 of 8 ms after the fault.
   The `:drive` rows now cut that cache to 8 MiB, and have 22 to 44 ms. `:devices` keeps the default, and three quarters of its look-ups hit, so **its reads are flattered**.
   An earlier trial with these caps had reads' p99 at 230 ms and more. This row doesn't reproduce that, and we don't know why.
-- **The first storms didn't fill a link.** Two guests wrote in order off the grid, so each write shared a block with the last. The busiest half second used 48 to 52% of a link, as without storms, and a storm of 1 to 2 s waited up to 27 s. The p99 after the freeze was 998 ms.
+- **The first storms didn't fill a link.** Two guests wrote in order off the grid, so each write shared a block with the last. The busiest half second used 48 to 52% of a link, as without storms, and the longest wait was 27 s. The p99 after the freeze was 998 ms.
   We guessed that only the shared blocks held them back, and changed to three guests, two of which leave gaps. **The guess was wrong, or not the whole cause:** the peak is still 44 to 53%. 0.3.0 can't take off-grid writes at a link's rate, and falls behind for the whole run. The row offers that rate, and was left so.
 - **Copying seemed to begin 3 s after the freeze,** since a little is fetched as soon as a host is down. It now begins when the host is out.
 - **The limit for a repair wasn't one.** It counted clones in full, and gave 33.7 s for the capped drive, whose bytes need 22.5. It now counts only the disks that are filled.

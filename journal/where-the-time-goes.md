@@ -61,7 +61,7 @@ The repair's is the 8 s of `--repair-after`, and the bytes that were copied at t
 - **The slowest writes are slow from surges, and not from the fault.** Of the slowest 1%, 70 to 87% were made by a guest that was surging itself, and they are nearly as slow before the freeze. Slow requests spend most of their time staging.
   The others suffer too: guests that weren't surging have a p99 of 34 to 36 ms, against a limit of 1.3.
 - **The devices are over half of that tail, but their caps aren't.** On tmpfs with the same disks the p99 was 20 ms, against 51; with the caps off it was 68. Those are [single runs](rig.md#is-the-tail-the-rigs-own).
-- **The repair has no long tail. It is slow everywhere, by its own pace.** The five hosts end within 1.1 s of one another, and the last had only 5 to 7% more to fetch than the median. Each fetched 40 to 44 MiB/s while the load lasted, on a link that was four fifths idle.
+- **The repair has no long tail. It is slow everywhere, by its own pace.** The last host ends within 1.1 s of the median one, and had only 5 to 7% more to fetch than the median. Each fetched 40 to 44 MiB/s while the load lasted, on a link that was four fifths idle.
   The load ended 30 s after the freeze with about half copied, and the rest then took 7 s. **Under a load that went on, it would have taken about 48 s,** by arithmetic.
   Under storms the pace falls to 3.5 MiB/s. [Recovery takes a third of the speed that it measures](recovery-pacing.md), up to 60 MiB/s.
 - **In `spread` the tail after the fault is a queue for cores.** 91 nodes compare and fetch at once on 16 cores, and threads then wait four to five times as long as they run. The gateways' keepers are among them.
