@@ -84,6 +84,7 @@ Each has the problem, the options and their figures, what was chosen, and what w
 
 | One node | |
 |---|---|
+| [node-parts](node-parts.md) | `Node` as parts with private state, against one struct or three |
 | [store-layout](store-layout.md), [keeper-file](keeper-file.md) | what is on the drive |
 | [many-drives](many-drives.md) | a store for each drive, against a node for each; telling a busy drive from a hung one |
 | [bad-reads](bad-reads.md) | one bad read proves nothing |

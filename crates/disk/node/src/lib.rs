@@ -1,6 +1,7 @@
 //! One whole node: membership, keeper, holder, catalog and gateway wired together, behind the
 //! [`Control`](kelpie_node_api::Control) and [`Exports`](kelpie_node_api::Exports) traits.
 //!
+//! The work is done by parts (`wiring/parts.rs`), each of which owns its state.
 //! The binary and the simulator both start exactly this, each with its own [`Env`].
 
 mod access;
@@ -11,34 +12,32 @@ mod durability;
 mod health;
 mod wiring;
 
-use std::cell::{Cell, RefCell};
+use std::collections::BTreeMap;
 use std::rc::Rc;
 use std::time::Duration;
 
-use access::snapshot_sockets::tickets as snapshot_tickets;
 pub use access::urls::URLS_MAX;
-use access::{arrivals, grants, socket_grants, sockets, urls};
 use bytes::Bytes;
-use durability::{check, reclaim, stakes};
 use futures::FutureExt;
-use health::{drive_watch, event_loop, events, loads, speed, usage};
 use kelpie_catalog::Catalog;
 pub use kelpie_drives::{Config as DrivesConfig, DRIVES_MAX};
-use kelpie_env::{Address, Env, Folder, Instant, Local, Message, Remote, Role, Rt, Service};
+use kelpie_env::{Address, Env, Local, Message, Remote, Role, Service};
 use kelpie_epoch::Epoch;
 use kelpie_gateway::{Common, Gateway};
 pub use kelpie_gateway::{SHARDS_MAX as GATEWAY_THREADS_MAX, StagingPolicy};
 use kelpie_log::{Keeper, Logs};
 use kelpie_membership::{Contents, Heartbeats, Membership, OldLogs};
-use kelpie_node_api::{Histogram, PATIENCE, UrlTemplate};
+use kelpie_node_api::{Error, Listeners, UrlTemplate};
 use kelpie_peers::{Peers, Sibling};
-use kelpie_types::{EpochId, NodeId};
+use kelpie_types::{ClusterId, Coverage, EpochId, NodeId, ObjectId, Position};
 use kelpie_wal::Wal;
+use wiring::context::Context;
 pub use wiring::handle::Handle;
 use wiring::holder_thread::HolderThread;
-use wiring::keeper_thread::{OpenedKeeper, RemoteKeeper};
+use wiring::keeper_thread::OpenedKeeper;
+use wiring::parts::Parts;
 use wiring::thread_peers::ThreadPeers;
-use wiring::{label, shards};
+use wiring::{label, shards, upkeep};
 
 /// Other nodes that are stopping at the same moment may still need this one as a keeper.
 const LINGER: Duration = Duration::from_millis(200);
@@ -71,49 +70,10 @@ pub enum StartError {
     Drives(#[from] kelpie_drives::StartError),
 }
 
+/// It starts and stops its parts, and passes calls on to them. All state is theirs.
 pub struct Node {
-    membership: Membership,
-    peers: Peers,
-    folder: Rc<dyn Folder>,
-    undone_logs: tokio::sync::OnceCell<stakes::UndoneLogs>,
-    keeper: RemoteKeeper,
-    logs: Logs,
-    holder: Remote<HolderThread>,
-    catalog: Rc<Catalog>,
-    /// The first shard.
-    gateway: Rc<Gateway>,
-    shards: shards::Shards,
-    sockets: sockets::Sockets,
-    urls: urls::Urls,
-    grants: grants::Grants,
-    socket_grants: socket_grants::SocketGrants,
-    snapshot_locks: snapshot_tickets::SnapshotLocks,
-    source_searches: arrivals::Searches,
-    usage: Rc<usage::UsageCache>,
-    reclaimer: reclaim::Reclaimer,
-    sightings: RefCell<events::Sightings>,
-    events_file: events::EventsFile,
-    traffic_history: RefCell<loads::TrafficHistory>,
-    scrub_period: Duration,
-    stopping: Cell<bool>,
-    /// Of what recovery brings in.
-    recovery_speed: RefCell<speed::Speed>,
-    drive_watch: drive_watch::DriveWatch,
-    /// If this node is the surveyor, the disks that it last found wanting.
-    harmed_disks: RefCell<Vec<String>>,
-    /// And those of which it couldn't tell.
-    unsurveyed_disks: RefCell<Vec<String>>,
-    /// How many of the copies that the holder has found ruined the epoch's losses account for.
-    ruined_copies_reported: Cell<u64>,
-    /// An epoch that shows the last of them.
-    damage_reported_by: Cell<u64>,
-    /// The last epoch that every node has told this one that it has.
-    epoch_known_to_all: Cell<u64>,
-    event_loop_delays: RefCell<Histogram>,
-    lasting_delay: RefCell<event_loop::LastingDelay>,
-    check_permits: tokio::sync::Semaphore,
-    /// Has a permit if some node has asked this one, as the surveyor, to look at the balance.
-    balance_due: tokio::sync::Notify,
+    cx: Rc<Context>,
+    parts: Parts,
 }
 
 /// A node that has loaded its folder and is yet to find its cluster.
@@ -196,116 +156,59 @@ impl Node {
         let (shards, unstarted) = shards::Shards::new(gateway.clone(), common);
         let thread_peers = ThreadPeers::new(&peers, &membership);
         let keeper = keeper.start(thread_peers.clone(), &membership).await;
-        let node = Rc::new(Self {
-            keeper,
-            folder: env.folder.clone(),
-            undone_logs: Default::default(),
-            holder,
-            gateway,
-            shards,
-            membership,
-            peers: peers.clone(),
-            logs,
-            catalog,
-            sockets: sockets::Sockets::new(env.folder.clone()),
-            grants: Default::default(),
-            socket_grants: Default::default(),
-            snapshot_locks: Default::default(),
-            source_searches: Default::default(),
-            urls: urls::Urls::new(config.url_template),
-            scrub_period: config.scrub_period,
-            usage: Rc::default(),
-            reclaimer: reclaim::Reclaimer::default(),
-            sightings: RefCell::default(),
-            events_file: Default::default(),
-            traffic_history: RefCell::default(),
-            stopping: Cell::new(false),
-            recovery_speed: RefCell::default(),
-            harmed_disks: RefCell::default(),
-            unsurveyed_disks: RefCell::default(),
-            drive_watch: drive_watch::DriveWatch::default(),
-            ruined_copies_reported: Cell::new(0),
-            damage_reported_by: Cell::new(0),
-            epoch_known_to_all: Cell::new(0),
-            event_loop_delays: RefCell::default(),
-            lasting_delay: RefCell::default(),
-            check_permits: tokio::sync::Semaphore::new(check::REGIONS_AT_ONCE),
-            balance_due: Default::default(),
-        });
-        node.gateway.belong_to(Rc::<Self>::downgrade(&node));
-        peers.serve(&node, Self::report);
-        peers.serve(&node, Self::report_on_living);
-        peers.serve(&node, Self::recall_deaths);
-        peers.serve(&node, Self::check_for_peer);
-        peers.serve(&node, Self::find_leaks);
-        peers.serve(&node, Self::judge_copies);
-        peers.serve(&node, Self::salvage);
-        peers.serve(&node, Self::survey);
-        peers.serve(&node, Self::rebalance);
-        peers.serve(&node, Self::find_nameless);
-        peers.serve(&node, Self::check_socket);
-        peers.serve(&node, Self::check_customers_socket);
-        peers.serve(&node, Self::update_socket);
-        peers.serve(&node, Self::declare_own_machine);
-        peers.serve(&node, Self::change_own_snapshot_sockets);
-        peers.serve(&node, Self::is_leaving);
-        peers.serve(&node, Self::change_sockets_by_ticket);
-        peers.serve(&node, Self::issue_url_for_peer);
-        peers.serve(&node, Self::issue_url_for_peers_token);
-        peers.serve(&node, Self::list_own_drives);
-        peers.serve(&node, Self::change_own_drive);
-        peers.serve(&node, Self::measure_disks);
-        peers.serve(&node, Self::list_loads);
-        peers.serve(&node, Self::list_traffic);
-        peers.serve(&node, Self::list_events);
-        node.serve_stakes();
+        let folder = env.folder;
+        let cx =
+            Rc::new(Context { membership, peers, folder, keeper, logs, holder, catalog, gateway, shards });
+        let parts = Parts::new(&cx, config.url_template, config.scrub_period);
+        let node = Rc::new(Self { cx: cx.clone(), parts });
+        cx.gateway.belong_to(Rc::<Self>::downgrade(&node));
         node.introduce_threads(sibling).await;
-        node.rt().spawn(node.clone().start_shards(unstarted, env.threads, thread_peers, permits));
-        node.label_with_epochs(&contents);
-        node.rt().spawn(node.clone().label_folder(contents));
+        cx.rt().spawn(unstarted.start_on_demand(node.clone(), env.threads, thread_peers, permits));
+        label::label_with_epochs(&cx, &contents);
+        cx.rt().spawn(label::label_folder(cx.clone(), contents));
         Ok((Opening(node), heartbeats))
     }
 
     async fn introduce_threads(&self, holder: Sibling) {
-        let (node, keeper) = (self.peers.introduce(Role::Node), self.keeper.sibling());
-        [holder.clone(), keeper.clone()].into_iter().for_each(|it| self.peers.meet(it));
+        let (node, keeper) = (self.cx.peers.introduce(Role::Node), self.cx.keeper.sibling());
+        [holder.clone(), keeper.clone()].into_iter().for_each(|it| self.cx.peers.meet(it));
         let (for_holder, for_keeper) = ([node.clone(), keeper], [node, holder]);
-        let egress = self.peers.egress().clone();
-        self.holder.post(|there| there.share_egress(egress));
-        self.holder.read(|there| for_holder.into_iter().for_each(|it| there.meet(it))).await;
-        self.keeper.ask(async |there| for_keeper.into_iter().for_each(|it| there.peers.meet(it))).await;
+        let egress = self.cx.peers.egress().clone();
+        self.cx.holder.post(|there| there.share_egress(egress));
+        self.cx.holder.read(|there| for_holder.into_iter().for_each(|it| there.meet(it))).await;
+        self.cx.keeper.ask(async |there| for_keeper.into_iter().for_each(|it| there.peers.meet(it))).await;
     }
 
     /// Returns once this node has been removed or replaced. Nobody can call it any more, so it must then shut down,
     /// or the logs that it writes would be out of everybody's reach.
     pub async fn until_former(&self) -> StartError {
-        let reason = self.membership.until_former().await;
+        let reason = self.cx.membership.until_former().await;
         tracing::warn!("stopping, since {reason}");
         reason.into()
     }
 
     /// Whether it has any object or log, as a node that has been drained hasn't.
     pub async fn has_contents(&self) -> bool {
-        self.keeper.read(|keeper| keeper.report(&[])).await.logs > 0
-            || self.holder.ask(HolderThread::count_objects).await > 0
+        self.cx.keeper.read(|keeper| keeper.report(&[])).await.logs > 0
+            || self.cx.holder.ask(HolderThread::count_objects).await > 0
     }
 
     /// Returns if this node's cluster was founded by mistake, and holds nothing. The process must then be
     /// started again, and will join the real cluster.
     pub async fn until_abandoned(&self) {
         let holds_nothing = async || {
-            let objects = self.holder.ask(HolderThread::count_objects).await;
-            let keeper = self.keeper.read(|keeper| keeper.report(&[])).await;
+            let objects = self.cx.holder.ask(HolderThread::count_objects).await;
+            let keeper = self.cx.keeper.read(|keeper| keeper.report(&[])).await;
             let keeps_only_the_catalog = keeper.logs == keeper.shards.len() as u64;
             keeps_only_the_catalog && objects == 0
         };
-        self.membership.until_abandoned(holds_nothing).await
+        self.cx.membership.until_abandoned(holds_nothing).await
     }
 
     /// The names in each set that this node knows of: the voters, and the keepers of the logs that it keeps.
     pub async fn known_sets(&self) -> Vec<Vec<String>> {
-        let view = self.peers.view();
-        let logs = self.keeper.read(Keeper::kept_logs).await;
+        let view = self.cx.peers.view();
+        let logs = self.cx.keeper.read(Keeper::kept_logs).await;
         let keepers = logs.iter().flat_map(|kept| &kept.roster).flat_map(|roster| roster.sets());
         let sets = keepers.chain([view.voters.clone()]);
         sets.map(|set| set.into_iter().map(|node| view.name_of(node)).collect()).collect()
@@ -315,8 +218,8 @@ impl Node {
     /// None while the cluster is congested, since connecting to them ahead of need can wait.
     pub fn peers_of_guests(&self) -> Vec<Address> {
         let (view, has_guests) =
-            (self.peers.view(), self.shards.common().has_clients() && !self.peers.is_congested());
-        let others = view.members.iter().filter(|member| has_guests && member.id != self.peers.me());
+            (self.cx.peers.view(), self.cx.shards.common().has_clients() && !self.cx.peers.is_congested());
+        let others = view.members.iter().filter(|member| has_guests && member.id != self.cx.peers.me());
         others
             .filter(|member| member.state == kelpie_epoch::State::Up)
             .map(|member| member.address.clone())
@@ -324,43 +227,76 @@ impl Node {
     }
 
     pub fn view(&self) -> Rc<kelpie_epoch::View> {
-        self.peers.view()
+        self.cx.peers.view()
     }
 
     pub fn member_addresses(&self) -> Vec<Address> {
-        self.peers.view().members.iter().map(|member| member.address.clone()).collect()
+        self.cx.peers.view().members.iter().map(|member| member.address.clone()).collect()
+    }
+
+    /// As it was founded, which never changes.
+    pub fn cluster(&self) -> ClusterId {
+        self.cx.peers.view().cluster.as_founded()
+    }
+
+    /// Has `listeners` serve this node's reservations at their sockets from now on. Those that it
+    /// served when it last ran are back when this returns.
+    pub async fn serve_sockets(&self, listeners: Rc<dyn Listeners>) {
+        let remembered = self.parts.sockets.recall().await;
+        self.parts.socket_grants.start(listeners.clone()).await;
+        self.parts.sockets.start(listeners, remembered);
+    }
+
+    /// To be called before any URL is opened.
+    pub fn limit_url_connections(&self, limit: usize) {
+        self.parts.urls.limit_connections(limit);
+    }
+
+    /// Returns once the keeper's thread and every shard's have had a turn.
+    pub async fn ping_threads(&self) {
+        futures::join!(self.cx.keeper.read(|_| ()), self.cx.shards.each(|_| ()));
+    }
+
+    /// Measures the event loops' delays. It is left to the caller to start, since in the simulator work takes no time.
+    pub async fn watch_event_loop(self: Rc<Self>) {
+        self.parts.event_loop.watch().await
+    }
+
+    /// The objects that a disk names, and the version that it needs of each. For the simulator's judge.
+    pub async fn needed_versions(&self, name: &str) -> Result<BTreeMap<ObjectId, Position>, Error> {
+        self.parts.inventories.needed_versions(name).await
+    }
+
+    /// What each of this node's copies of an object covers. For the simulator's judge.
+    pub async fn pieces_held(&self, object: ObjectId) -> Vec<Coverage> {
+        self.cx.holder.read(move |there| there.holder.store().pieces(object)).await
     }
 
     /// Lets go the requests that disks' limits are holding back, so that none delays the dismissal of the guests.
     pub fn lift_limits(&self) {
-        self.shards.lift_limits();
+        self.cx.shards.lift_limits();
     }
 
     /// Hands over all logs. The process should then end.
     pub async fn shutdown(&self) {
-        self.stopping.set(true);
-        self.shards.shut_down().await;
-        self.rt().sleep(LINGER).await;
-        self.catalog.shut_down().await;
-        self.holder.ask(async |there| there.holder.store().close_stores().await).await;
-        self.save_last_events().await;
-        self.membership.stamp_folder().await;
-    }
-
-    fn rt(&self) -> &Rt {
-        self.peers.rt()
-    }
-
-    /// When a command that begins now must end.
-    fn deadline(&self) -> Instant {
-        self.rt().now() + PATIENCE
+        self.cx.shards.shut_down().await;
+        self.cx.rt().sleep(LINGER).await;
+        self.cx.catalog.shut_down().await;
+        self.cx.holder.ask(async |there| there.holder.store().close_stores().await).await;
+        self.parts.events.save_last().await;
+        self.cx.membership.stamp_folder().await;
     }
 }
 
 impl Opening {
     /// The name that the node goes by, which for a member is the one that it joined under.
     pub fn name(&self) -> &str {
-        self.0.membership.name()
+        self.0.cx.membership.name()
+    }
+
+    /// For whoever looks after the node's secrets, which must begin before any peer is let in.
+    pub fn membership(&self) -> kelpie_membership::Membership {
+        self.0.cx.membership.clone()
     }
 
     /// What answers other nodes. It must be listening before [`join`](Self::join) is called.
@@ -371,13 +307,14 @@ impl Opening {
     /// Founds or joins the cluster, and starts the node's background work.
     pub async fn join(self) -> Result<Rc<Node>, StartError> {
         let node = self.0;
-        node.membership.set_capacity(node.holder.read(|there| there.holder.usage()).await.capacity);
-        let found =
-            async || node.keeper.ask(async |there| there.keeper.found(Catalog::founding_logs()).await).await;
-        node.membership.join(found).await?;
-        let (remote, epoch) = (Remote::new(node.rt(), node.clone()), Epoch::clone(&node.peers.view()));
-        node.holder.post(|there| there.run(remote, epoch));
-        node.start_upkeep();
+        node.cx.membership.set_capacity(node.cx.holder.read(|there| there.holder.usage()).await.capacity);
+        let found = async || {
+            node.cx.keeper.ask(async |there| there.keeper.found(Catalog::founding_logs()).await).await
+        };
+        node.cx.membership.join(found).await?;
+        let (remote, epoch) = (Remote::new(node.cx.rt(), node.clone()), Epoch::clone(&node.cx.peers.view()));
+        node.cx.holder.post(|there| there.run(remote, epoch));
+        upkeep::start(&node.cx, &node.parts);
         Ok(node)
     }
 }
@@ -422,13 +359,13 @@ impl kelpie_peers::Membership for Members {
 impl Service for Node {
     fn handle(&self, request: Bytes) -> Local<'static, Message> {
         if request.first() == Some(&kelpie_membership::SERVICE) {
-            Box::pin(self.membership.handle(request).map(Message::from))
+            Box::pin(self.cx.membership.handle(request).map(Message::from))
         } else {
-            self.peers.handle(request)
+            self.cx.peers.handle(request)
         }
     }
 
     fn is_cancellable(&self, request: &[u8]) -> bool {
-        self.peers.is_cancellable(request)
+        self.cx.peers.is_cancellable(request)
     }
 }

@@ -23,7 +23,11 @@ use kelpie_types::NodeId;
 use serde::{Deserialize, Serialize};
 use tokio::sync::Mutex;
 
-use crate::Node;
+use crate::access::machines::Machines;
+use crate::access::reservations::Reservations;
+use crate::access::snapshot_sockets::SnapshotSockets;
+use crate::access::sockets::Sockets;
+use crate::wiring::context::Context;
 
 /// A peer-to-peer migration holds one of its source libvirtd's workers, and the answer needs another. If all are held,
 /// the first to give up frees one for the rest. So each call waits for up to three times this, at random.
@@ -31,7 +35,7 @@ const ANSWER_TIMEOUT_MIN: Duration = Duration::from_secs(7);
 const SILENCE: Duration = Duration::from_secs(3);
 
 #[derive(Clone, Serialize, Deserialize)]
-pub(crate) struct IsLeaving {
+struct IsLeaving {
     domain: String,
     run: Option<String>,
 }
@@ -45,7 +49,7 @@ impl Call for IsLeaving {
 /// A search for a source can have every node run `virsh`, so a prefix has one question at a time for each. A node that
 /// hangs then holds up only its own.
 #[derive(Default)]
-pub(crate) struct Searches(RefCell<BTreeMap<(String, NodeId), Turn>>);
+struct Searches(RefCell<BTreeMap<(String, NodeId), Turn>>);
 
 type Turn = Rc<Mutex<()>>;
 
@@ -67,8 +71,37 @@ fn unproven(why: String) -> Error {
     Refusal::Unsafe { why }.into()
 }
 
-impl Node {
-    pub(crate) async fn is_leaving(
+/// Both ends of a libvirt domain's migration.
+pub(crate) struct Arrivals {
+    cx: Rc<Context>,
+    sockets: Rc<Sockets>,
+    machines: Rc<Machines>,
+    snapshot_sockets: Rc<SnapshotSockets>,
+    reservations: Rc<Reservations>,
+    source_searches: Searches,
+}
+
+impl Arrivals {
+    pub fn new(
+        cx: &Rc<Context>,
+        sockets: &Rc<Sockets>,
+        machines: &Rc<Machines>,
+        snapshot_sockets: &Rc<SnapshotSockets>,
+        reservations: &Rc<Reservations>,
+    ) -> Rc<Self> {
+        let this = Rc::new(Self {
+            cx: cx.clone(),
+            sockets: sockets.clone(),
+            machines: machines.clone(),
+            snapshot_sockets: snapshot_sockets.clone(),
+            reservations: reservations.clone(),
+            source_searches: Searches::default(),
+        });
+        cx.peers.serve(&this, Self::is_leaving);
+        this
+    }
+
+    async fn is_leaving(
         self: Rc<Self>,
         _: NodeId,
         IsLeaving { domain, run }: IsLeaving,
@@ -77,7 +110,7 @@ impl Node {
     }
 
     /// After a failure, the hook's release undoes whatever was done.
-    pub(crate) async fn receive_domain(&self, arrival: Arrival, asker: Option<Grantee>) -> Result<(), Error> {
+    pub async fn receive_domain(&self, arrival: Arrival, asker: Option<Grantee>) -> Result<(), Error> {
         arrival.check()?;
         let prefix = asker.as_ref().and_then(|it| it.prefix.as_deref());
         let asker = || asker.clone();
@@ -87,7 +120,7 @@ impl Node {
             let SocketExport { reserved, snapshot } =
                 SocketExport::parse(&from.export).ok_or_else(|| replaced(disk))?;
             if let Some(prefix) = prefix {
-                let names = self.catalog.names(vec![reserved.disk], self.deadline()).await;
+                let names = self.cx.catalog.names(vec![reserved.disk], self.cx.deadline()).await;
                 if !names.get(&reserved.disk).ok_or(Error::Unavailable)?.starts_with(prefix) {
                     return Err(Refusal::NoSuchDisk.into());
                 }
@@ -96,14 +129,16 @@ impl Node {
                 return self.continue_part(&arrival.domain, &from.name, reserved, disk, asker()).await;
             };
             let export = self
-                .open_snapshot_socket(&from.name, (reserved.disk, id), &disk.socket, from.outage, asker())
+                .snapshot_sockets
+                .open(&from.name, (reserved.disk, id), &disk.socket, from.outage, asker())
                 .await?;
-            self.declare_machine(
-                &self.peers.view().name_of(self.peers.me()),
-                &export,
-                provisional_machine(disk),
-            )
-            .await
+            self.machines
+                .declare(
+                    &self.cx.peers.view().name_of(self.cx.peers.me()),
+                    &export,
+                    provisional_machine(disk),
+                )
+                .await
         };
         join_all(arrival.disks.iter().map(receive)).await.into_iter().collect()
     }
@@ -116,16 +151,16 @@ impl Node {
         arriving: &ArrivingDisk,
         asker: Option<Grantee>,
     ) -> Result<(), Error> {
-        let deadline = self.deadline();
+        let deadline = self.cx.deadline();
         loop {
             // First, so that any later change to the reservation supersedes the command.
-            let disk_seen = self.gateway.commands_seen(disk, deadline).await?;
-            let meta = self.gateway.describe(disk, Settle::No, deadline).await?.meta;
+            let disk_seen = self.cx.gateway.commands_seen(disk, deadline).await?;
+            let meta = self.cx.gateway.describe(disk, Settle::No, deadline).await?.meta;
             if !meta.is_held_by(owner, token) {
                 return Err(meta.part_for(token).map_or_else(|| replaced(arriving), |_| misowned(arriving)));
             }
-            let ticket = Ticket { disk: Some(disk.0), disk_seen, ..self.blank_ticket(name) };
-            let to = self.peers.view().name_of(self.peers.me());
+            let ticket = Ticket { disk: Some(disk.0), disk_seen, ..self.cx.blank_ticket(name) };
+            let to = self.cx.peers.view().name_of(self.cx.peers.me());
             let command = ReservationCommand::Migrate {
                 to,
                 socket: Some(arriving.socket.clone()),
@@ -133,7 +168,7 @@ impl Node {
                 // Only libvirt's hook makes this call. libvirt ends the source, and the hook stops copies of storage.
                 managed: true,
             };
-            match self.change_reservation(name, command, ticket, asker.clone()).await {
+            match self.reservations.change(name, command, ticket, asker.clone()).await {
                 Err(Error::Refused(Refusal::Superseded)) => {}
                 outcome => return outcome.map(drop),
             }
@@ -142,29 +177,31 @@ impl Node {
 
     /// No log says where a snapshot is served, and a name may be another disk's by now. So it may have to ask everybody.
     async fn find_source(&self, arrival: &Arrival, prefix: Option<&str>) -> Result<Vec<LeavingDisk>, Error> {
-        let deadline = self.deadline();
+        let deadline = self.cx.deadline();
         // A refusal tells where the disks are, so only the caller's own are looked up.
         let is_own = |name: &str| prefix.is_none_or(|prefix| name.starts_with(prefix));
         let disks = arrival.disks.iter().filter(|disk| !is_snapshot(&disk.name) && is_own(&disk.name));
-        let found = join_all(disks.map(|disk| self.find(&disk.name, self.rt().now() + SILENCE))).await;
+        let found =
+            join_all(disks.map(|disk| self.cx.find_disk(&disk.name, self.cx.rt().now() + SILENCE))).await;
         let named = BTreeSet::from_iter(found.into_iter().flatten().flat_map(|disk| disk.reserved_at));
-        let view = self.peers.view();
+        let view = self.cx.peers.view();
         let (likely, rest): (Vec<_>, Vec<_>) = (view.members.iter())
-            .filter(|it| it.id != self.peers.me() && (it.state != State::Out || named.contains(&it.name)))
+            .filter(|it| it.id != self.cx.peers.me() && (it.state != State::Out || named.contains(&it.name)))
             .partition(|it| named.contains(&it.name));
 
         let question = IsLeaving { domain: arrival.domain.clone(), run: arrival.run.clone() };
         let (mut denials, mut silent) = (String::new(), None);
-        let spread = ANSWER_TIMEOUT_MIN * (self.rt().random() % 2000) as u32 / 1000;
-        for (members, patience) in [(&likely, ANSWER_TIMEOUT_MIN + spread), (&rest, ANSWER_TIMEOUT_MIN)] {
+        let spread = ANSWER_TIMEOUT_MIN * (self.cx.rt().random() % 2000) as u32 / 1000;
+        for (members, timeout) in [(&likely, ANSWER_TIMEOUT_MIN + spread), (&rest, ANSWER_TIMEOUT_MIN)] {
             let ask = async |node| {
                 let turn = prefix.map(|prefix| self.source_searches.turn_of(prefix, node));
                 let _held = match &turn {
-                    Some(turn) => Some(self.rt().deadline(deadline, turn.lock()).await.ok()?),
+                    Some(turn) => Some(self.cx.rt().deadline(deadline, turn.lock()).await.ok()?),
                     None => None,
                 };
-                self.peers
-                    .call(node, question.clone().with(AnyWay { timeout: patience, silence: SILENCE }))
+                self.cx
+                    .peers
+                    .call(node, question.clone().with(AnyWay { timeout, silence: SILENCE }))
                     .await
                     .ok()
             };
@@ -187,6 +224,11 @@ impl Node {
             return Err(Refusal::NodeSilent { node: node.clone() }.into());
         }
         Err(unproven(format!("no host's node says that it is sending this domain away{denials}")))
+    }
+
+    pub fn is_receiving(&self, arrival: &Arrival) -> bool {
+        let first = self.sockets.listeners().ok().zip(arrival.disks.first());
+        first.is_some_and(|(listeners, disk)| listeners.is_arriving(&arrival.domain, &disk.socket))
     }
 }
 

@@ -12,11 +12,12 @@ use kelpie_peers::{AnyWay, Call, Handling, Kind, policy};
 use kelpie_types::{DiskId, NodeId};
 use serde::{Deserialize, Serialize};
 
-use crate::Node;
+use crate::access::sockets::Sockets;
+use crate::wiring::context::Context;
 
 /// Declares the machine of the socket that serves an export, if one is given, and asks what is declared.
 #[derive(Clone, Serialize, Deserialize)]
-pub(crate) struct DeclareMachine {
+struct DeclareMachine {
     export: String,
     machine: Option<Machine>,
 }
@@ -29,8 +30,20 @@ impl Call for DeclareMachine {
 
 policy!(DeclareMachine => AnyWay { timeout: Duration::from_secs(4), silence: Duration::from_secs(1) });
 
-impl Node {
-    pub(crate) async fn declare_own_machine(
+/// Passes declarations of machines to the node that has the socket.
+pub(crate) struct Machines {
+    cx: Rc<Context>,
+    sockets: Rc<Sockets>,
+}
+
+impl Machines {
+    pub fn new(cx: &Rc<Context>, sockets: &Rc<Sockets>) -> Rc<Self> {
+        let this = Rc::new(Self { cx: cx.clone(), sockets: sockets.clone() });
+        cx.peers.serve(&this, Self::declare_own_machine);
+        this
+    }
+
+    async fn declare_own_machine(
         self: Rc<Self>,
         _: NodeId,
         DeclareMachine { export, machine }: DeclareMachine,
@@ -40,22 +53,17 @@ impl Node {
 
     /// A node of 0.3.0 keeps no declarations, so it has none, and isn't told.
     async fn call_about_machine(&self, node: &str, call: DeclareMachine) -> Result<Option<Machine>, String> {
-        let view = self.peers.view();
+        let view = self.cx.peers.view();
         let Some(id) =
             view.named(node).map(|it| it.id).filter(|&id| view.node_supports(id, Feature::Machines))
         else {
             return Ok(None);
         };
-        self.peers.call(id, call).await.map_err(|error| error.to_string())?
+        self.cx.peers.call(id, call).await.map_err(|error| error.to_string())?
     }
 
     /// For a socket that is open. So a failure leaves the command half done, and a repeat finishes it.
-    pub(crate) async fn declare_machine(
-        &self,
-        node: &str,
-        export: &str,
-        machine: Option<Machine>,
-    ) -> Result<(), Error> {
+    pub async fn declare(&self, node: &str, export: &str, machine: Option<Machine>) -> Result<(), Error> {
         if machine.is_some() {
             let call = DeclareMachine { export: export.into(), machine };
             self.call_about_machine(node, call).await.map_err(|cause| {
@@ -67,13 +75,13 @@ impl Node {
     }
 
     /// What is declared for the guest that is to move to `to`: there, if this is a repeat, or else at its source.
-    pub(crate) async fn machine_of_migrant(
+    pub async fn of_migrant(
         &self,
         disk: DiskId,
         to: &str,
         deadline: Instant,
     ) -> Result<Option<Machine>, Error> {
-        let reservation = self.gateway.describe(disk, Settle::No, deadline).await?.meta.reservation;
+        let reservation = self.cx.gateway.describe(disk, Settle::No, deadline).await?.meta.reservation;
         let mut parts = reservation.map(|held| held.parts).unwrap_or_default();
         parts.retain(|part| matches!(part.socket, Some(Socket::Vhost(_))) && !part.is_ended);
         parts.sort_by_key(|part| part.node != to);

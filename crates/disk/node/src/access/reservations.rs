@@ -1,6 +1,7 @@
 //! `disk attach`, `migrate` and `detach`, at the node that is asked, which may be any.
 
 use std::collections::BTreeSet;
+use std::rc::Rc;
 use std::time::Duration;
 
 use futures::future::join_all;
@@ -9,15 +10,18 @@ use kelpie_gateway::{ReservationOutcome, Settle};
 use kelpie_inode::{Application, Reservation, ReservationChange, Safeguards};
 use kelpie_membership::{Request, RequestError};
 use kelpie_node_api::{
-    Error, Grant, Grantee, Machine, Protocol, Refusal, ReservationCommand, ReservedExport, Ticket, Token,
-    check_name,
+    Error, Grant, Grantee, Machine, Protocol, Refusal, Relay, ReservationCommand, ReservedExport, Ticket,
+    Token, check_name,
 };
 use kelpie_peers::{AnyWay, policy};
 use kelpie_types::{DiskId, NodeId};
 
-use crate::Node;
+use crate::Handle;
+use crate::access::machines::Machines;
+use crate::access::snapshot_sockets::SnapshotSockets;
 use crate::access::socket_grants::CheckCustomersSocket;
 use crate::access::sockets::{CheckSocket, UpdateSocket};
+use crate::wiring::context::Context;
 
 const OWNER_LENGTH_MAX: usize = 256;
 /// What a Unix socket's address has room for.
@@ -27,8 +31,27 @@ const SILENCE: Duration = Duration::from_secs(1);
 
 policy!(CheckCustomersSocket, CheckSocket, UpdateSocket => AnyWay { timeout: SOCKET_CALL_TIMEOUT, silence: SILENCE });
 
-impl Node {
-    pub(crate) async fn change_reservation(
+/// Changes reservations. Each disk's log has their state.
+pub(crate) struct Reservations {
+    cx: Rc<Context>,
+    machines: Rc<Machines>,
+    snapshot_sockets: Rc<SnapshotSockets>,
+}
+
+impl Reservations {
+    pub fn new(
+        cx: &Rc<Context>,
+        machines: &Rc<Machines>,
+        snapshot_sockets: &Rc<SnapshotSockets>,
+    ) -> Rc<Self> {
+        Rc::new(Self {
+            cx: cx.clone(),
+            machines: machines.clone(),
+            snapshot_sockets: snapshot_sockets.clone(),
+        })
+    }
+
+    pub async fn change(
         &self,
         name: &str,
         command: ReservationCommand,
@@ -37,17 +60,17 @@ impl Node {
     ) -> Result<Option<Grant>, Error> {
         check_form(&command)?;
         if kelpie_node_api::is_snapshot(name) {
-            return self.change_snapshot_sockets(name, command, ticket, asker).await;
+            return self.snapshot_sockets.change(name, command, ticket, asker).await;
         }
         check_name(name)?;
         ticket.check_is_for(name)?;
-        let (disk, deadline) = (ticket.disk.map(DiskId).ok_or(Refusal::NoSuchDisk)?, self.deadline());
+        let (disk, deadline) = (ticket.disk.map(DiskId).ok_or(Refusal::NoSuchDisk)?, self.cx.deadline());
         let needs_node_down = matches!(command, ReservationCommand::DetachIfDown { .. });
         let (machine, doubt) = match &command {
             ReservationCommand::Migrate { to, socket: Some(socket), machine: None, .. }
                 if socket.protocol == Protocol::Vhost =>
             {
-                match Box::pin(self.machine_of_migrant(disk, to, deadline)).await {
+                match Box::pin(self.machines.of_migrant(disk, to, deadline)).await {
                     Err(Error::Refused(refusal)) => (None, Some(refusal)),
                     found => (found?, None),
                 }
@@ -78,7 +101,7 @@ impl Node {
         let undone =
             objection.clone().filter(|it| *it == Refusal::NoSuchNode).map_or(Error::Unknown, Error::from);
         let outcome =
-            self.gateway.change_reservation(disk, ticket, change.clone(), objection, deadline).await;
+            self.cx.gateway.change_reservation(disk, ticket, change.clone(), objection, deadline).await;
         if is_checked && matches!(outcome, Ok(None) | Err(Error::Refused(_))) {
             self.give_up_path(disk, &change).await;
         }
@@ -118,7 +141,7 @@ impl Node {
         if has_doubt {
             return Err(Error::Unknown);
         }
-        Box::pin(self.declare_machine(node, &export, machine)).await?;
+        Box::pin(self.machines.declare(node, &export, machine)).await?;
         Ok(Some(Grant { export, reservation: reservation.info() }))
     }
 
@@ -133,7 +156,7 @@ impl Node {
         if !change.may_add_client(safeguards) {
             return Ok(None);
         }
-        match self.gateway.describe(disk, Settle::No, deadline).await {
+        match self.cx.gateway.describe(disk, Settle::No, deadline).await {
             Ok(found) => {
                 Ok(found.meta.reservation.and_then(|held| change.check_clients(&held, safeguards).err()))
             }
@@ -147,10 +170,10 @@ impl Node {
     ///
     /// A VM must be able to start while the voters can't agree, so a failure to reach them is no error.
     async fn was_removed_meanwhile(&self, node: &str, deadline: Instant) -> bool {
-        if self.peers.view().named(node).is_some_and(|it| !it.takes_data()) {
-            let order = || self.membership.request(Request::Remove { nodes: Vec::new() });
+        if self.cx.peers.view().named(node).is_some_and(|it| !it.takes_data()) {
+            let order = || self.cx.membership.request(Request::Remove { nodes: Vec::new() });
             let supersede = async { while order().await == Err(RequestError::Superseded) {} };
-            let _ = self.rt().deadline(deadline, supersede).await;
+            let _ = self.cx.rt().deadline(deadline, supersede).await;
         }
         self.node_named(node).is_err()
     }
@@ -162,10 +185,10 @@ impl Node {
         node: &str,
         deadline: Instant,
     ) -> Result<(), Error> {
-        let disk_seen = self.gateway.commands_seen(disk, deadline).await?;
-        let ticket = Ticket { disk: Some(disk.0), disk_seen, ..self.blank_ticket(name) };
+        let disk_seen = self.cx.gateway.commands_seen(disk, deadline).await?;
+        let ticket = Ticket { disk: Some(disk.0), disk_seen, ..self.cx.blank_ticket(name) };
         let detach = ReservationChange::Detach { node: node.into(), force: true };
-        self.gateway.change_reservation(disk, ticket, detach, None, deadline).await.map(drop)
+        self.cx.gateway.change_reservation(disk, ticket, detach, None, deadline).await.map(drop)
     }
 
     /// Makes the checks whose outcome can never change.
@@ -175,7 +198,7 @@ impl Node {
         command: ReservationCommand,
         ticket: Ticket,
     ) -> Result<ReservationChange, Error> {
-        let token = Token(u128::from(self.rt().random()) << u64::BITS | u128::from(self.rt().random()));
+        let token = Token(u128::from(self.cx.rt().random()) << u64::BITS | u128::from(self.cx.rt().random()));
         match command {
             ReservationCommand::Attach { node, owner, socket, outage, force, .. } => {
                 owner.as_deref().map_or(Ok(()), check_owner)?;
@@ -194,12 +217,12 @@ impl Node {
     }
 
     fn node_named(&self, name: &str) -> Result<NodeId, Refusal> {
-        Ok(self.peers.view().named(name).ok_or(Refusal::NoSuchNode)?.id)
+        Ok(self.cx.peers.view().named(name).ok_or(Refusal::NoSuchNode)?.id)
     }
 
     /// Only a guard against haste. What keeps the old VM out is that its token has gone.
     fn check_is_down(&self, name: &str) -> Result<(), Refusal> {
-        let is_up = self.node_named(name).is_ok_and(|node| self.peers.view().is_up(node));
+        let is_up = self.node_named(name).is_ok_and(|node| self.cx.peers.view().is_up(node));
         if is_up { Err(Refusal::NodeIsUp { node: name.into() }) } else { Ok(()) }
     }
 
@@ -215,7 +238,7 @@ impl Node {
         }
         let (node, id) = (change.node(), self.node_named(change.node())?);
         let Some(socket) = change.socket().cloned().map(Into::into) else { return Ok(()) };
-        let (peers, check) = (&self.peers, CheckSocket { disk, socket });
+        let (peers, check) = (&self.cx.peers, CheckSocket { disk, socket });
         let reply = match prefix {
             Some(prefix) => peers.call(id, CheckCustomersSocket(check, prefix)).await,
             None => peers.call(id, check).await,
@@ -230,7 +253,7 @@ impl Node {
             && let Ok(id) = self.node_named(change.node())
         {
             let request = UpdateSocket { disk, released: None };
-            let _ = self.peers.call(id, request).await;
+            let _ = self.cx.peers.call(id, request).await;
         }
     }
 
@@ -254,10 +277,21 @@ impl Node {
         let failure = async |node: String| {
             let Ok(id) = self.node_named(&node) else { return Some(node) };
             let request = UpdateSocket { disk, released: released_at(&node) };
-            let call = self.peers.call(id, request);
+            let call = self.cx.peers.call(id, request);
             (call.await != Ok(true)).then_some(node)
         };
         join_all(nodes.into_iter().map(failure)).await.into_iter().flatten().collect()
+    }
+
+    /// Opens a part of a reservation, at its own node.
+    pub async fn open_reserved(&self, export: ReservedExport, relay: Option<Relay>) -> Result<Handle, Error> {
+        let deadline = self.cx.deadline();
+        let listed = self.cx.rt().deadline(deadline, self.cx.membership.until_listed_here()).await;
+        listed.map_err(|_| Error::Unavailable)?;
+        self.cx
+            .shards
+            .open(export.disk, async move |shard| shard.open_reserved(export, relay, deadline).await)
+            .await
     }
 }
 

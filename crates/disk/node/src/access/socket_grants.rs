@@ -13,8 +13,9 @@ use kelpie_peers::{Call, Handling, Kind};
 use kelpie_types::{NodeId, codec};
 use serde::{Deserialize, Serialize};
 
-use crate::Node;
-use crate::access::sockets::{CheckSocket, SOCKETS_MAX};
+use crate::access::grants::Grants;
+use crate::access::sockets::{CheckSocket, SOCKETS_MAX, Sockets};
+use crate::wiring::context::Context;
 
 const FILE: &str = "socket-grants";
 const LOOK_EVERY: Duration = Duration::from_secs(1);
@@ -29,27 +30,43 @@ impl Call for CheckCustomersSocket {
     type Reply = Result<(), String>;
 }
 
-#[derive(Default)]
+/// Which token has asked for which socket.
 pub(crate) struct SocketGrants {
+    cx: Rc<Context>,
+    grants: Rc<Grants>,
+    sockets: Rc<Sockets>,
     /// By export. A snapshot's socket that the secret has asked for is left out.
     owners: RefCell<BTreeMap<String, Grantee>>,
     given: Signal,
     saving: tokio::sync::Mutex<()>,
 }
 
-impl Node {
-    pub(crate) async fn check_customers_socket(
+impl SocketGrants {
+    pub fn new(cx: &Rc<Context>, grants: &Rc<Grants>, sockets: &Rc<Sockets>) -> Rc<Self> {
+        let this = Rc::new(Self {
+            cx: cx.clone(),
+            grants: grants.clone(),
+            sockets: sockets.clone(),
+            owners: RefCell::default(),
+            given: Signal::default(),
+            saving: tokio::sync::Mutex::default(),
+        });
+        cx.peers.serve(&this, Self::check_customers_socket);
+        this
+    }
+
+    async fn check_customers_socket(
         self: Rc<Self>,
         from: NodeId,
         CheckCustomersSocket(check, prefix): CheckCustomersSocket,
     ) -> Result<(), String> {
         self.check_share_of_sockets(&prefix, &check.socket, false)?;
-        self.check_socket(from, check).await
+        self.sockets.clone().check_socket(from, check).await
     }
 
     /// A customer gets only paths that are named for it, since a free one may be meant for another's VM, and only a share.
     /// That goes by the disks' names, so that the count outlasts restarts and new tokens, as the sockets do.
-    pub(crate) fn check_share_of_sockets(
+    pub fn check_share_of_sockets(
         &self,
         prefix: &str,
         socket: &GuestSocket,
@@ -78,43 +95,42 @@ impl Node {
     }
 
     /// A socket passes to whoever asked for it last, except that no token takes one from the secret.
-    pub(crate) async fn note_owner(&self, export: &str, is_new: bool, asker: Option<Grantee>) {
-        let earlier = self.socket_grants.owners.borrow_mut().remove(export);
+    pub async fn note_owner(&self, export: &str, is_new: bool, asker: Option<Grantee>) {
+        let earlier = self.owners.borrow_mut().remove(export);
         let owner = asker.filter(|_| is_new || earlier.is_some());
         let has_changed = earlier.map(|it| it.digest) != owner.as_ref().map(|it| it.digest);
-        self.socket_grants.owners.borrow_mut().extend(owner.map(|owner| (export.into(), owner)));
+        self.owners.borrow_mut().extend(owner.map(|owner| (export.into(), owner)));
         if has_changed {
-            self.socket_grants.given.notify();
+            self.given.notify();
             self.save_owners().await;
         }
     }
 
     async fn save_owners(&self) {
-        let _saving = self.socket_grants.saving.lock().await;
-        let body = codec::encode(&*self.socket_grants.owners.borrow());
-        if let Err(cause) = small_file::save(&*self.folder, FILE, &body).await {
+        let _saving = self.saving.lock().await;
+        let body = codec::encode(&*self.owners.borrow());
+        if let Err(cause) = small_file::save(&*self.cx.folder, FILE, &body).await {
             tracing::warn!(%cause, "cannot note which tokens have sockets; after a restart only a detach closes those");
         }
     }
 
     /// Before any socket can be asked for. A socket whose owner is unknown stays open.
-    pub(crate) async fn load_owners(&self) {
-        let body = small_file::load(&*self.folder, FILE).await.ok().flatten();
-        self.socket_grants
-            .owners
-            .replace(body.and_then(|body| codec::decode(&body).ok()).unwrap_or_default());
+    pub async fn start(self: &Rc<Self>, listeners: Rc<dyn Listeners>) {
+        let body = small_file::load(&*self.cx.folder, FILE).await.ok().flatten();
+        self.owners.replace(body.and_then(|body| codec::decode(&body).ok()).unwrap_or_default());
+        self.cx.rt().spawn(self.clone().withdraw_sockets(listeners));
     }
 
     /// A running VM keeps its socket until it ends.
-    pub(crate) async fn withdraw_sockets(self: Rc<Self>, listeners: Rc<dyn Listeners>) {
-        let SocketGrants { owners, given, .. } = &self.socket_grants;
+    async fn withdraw_sockets(self: Rc<Self>, listeners: Rc<dyn Listeners>) {
+        let Self { owners, given, .. } = &*self;
         loop {
             given.until(|| (!owners.borrow().is_empty()).then_some(())).await;
-            self.rt().sleep(LOOK_EVERY).await;
+            self.cx.rt().sleep(LOOK_EVERY).await;
             let mut kept = BTreeMap::new();
             for open in listeners.listening() {
                 let Some(owner) = owners.borrow().get(&open.export).cloned() else { continue };
-                if open.has_client || self.is_in_force(&owner) {
+                if open.has_client || self.grants.is_in_force(&owner) {
                     kept.insert(open.export, owner);
                 } else {
                     listeners.close(&open.socket, &open.export);

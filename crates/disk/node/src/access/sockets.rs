@@ -17,17 +17,18 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use futures::{StreamExt, TryStreamExt, stream};
-use kelpie_env::{FileError, Folder, Instant, small_file};
+use kelpie_env::{FileError, Instant, small_file};
 use kelpie_gateway::Settle;
 use kelpie_node_api::{
-    DiskSummary, Error, GuestSocket, Listeners, OutagePolicy, PATIENCE, Refusal, ReservedExport, Token,
+    DiskSummary, Error, GuestSocket, Listeners, OutagePolicy, Refusal, ReservedExport, Token,
 };
 use kelpie_peers::{Call, Handling, Kind};
-use kelpie_types::{ClusterId, DiskId, NodeId, codec};
+use kelpie_types::{DiskId, NodeId, codec};
 use serde::{Deserialize, Serialize};
 use tokio::sync::mpsc;
 
-use crate::Node;
+use crate::durability::nameless::Nameless;
+use crate::wiring::context::{COMMAND_TIMEOUT, Context};
 
 const FILE: &str = "sockets";
 /// Each takes a file descriptor, and the whole file is written at every change. Snapshots have as many again, so that
@@ -37,7 +38,7 @@ const LOOK_TIMEOUT: Duration = Duration::from_secs(6);
 const LOGS_AT_ONCE: usize = 16;
 const RETRY: Duration = Duration::from_secs(2);
 /// For a command that never says how it ended. It has given up by then.
-const CLAIM_LASTS: Duration = PATIENCE;
+const CLAIM_LASTS: Duration = COMMAND_TIMEOUT;
 
 /// Asks a node whether it could serve a disk at a socket, and to keep the path for it until an
 /// [`UpdateSocket`]. The error is a sentence for the operator.
@@ -81,6 +82,9 @@ impl Served {
     }
 }
 
+/// What the file says that this node served when it last ran.
+pub(crate) struct Remembered(BTreeMap<DiskId, Served>);
+
 /// How far a node got in making a disk's socket what its log says.
 #[derive(PartialEq, Eq)]
 enum Following {
@@ -104,8 +108,10 @@ enum Unlisted {
     SilentLog(String),
 }
 
+/// Which disk this node serves at which path.
 pub(crate) struct Sockets {
-    folder: Rc<dyn Folder>,
+    cx: Rc<Context>,
+    nameless: Rc<Nameless>,
     listeners: OnceCell<Rc<dyn Listeners>>,
     served: RefCell<BTreeMap<DiskId, Served>>,
     /// Those of them that it knows of only from the file.
@@ -124,19 +130,23 @@ pub(crate) struct Sockets {
 }
 
 impl Sockets {
-    pub fn new(folder: Rc<dyn Folder>) -> Self {
-        Self {
-            folder,
-            listeners: OnceCell::new(),
+    pub fn new(cx: &Rc<Context>, nameless: &Rc<Nameless>) -> Rc<Self> {
+        let this = Rc::new(Self {
+            cx: cx.clone(),
+            nameless: nameless.clone(),
+            listeners: OnceCell::default(),
             served: RefCell::default(),
             unconfirmed: RefCell::default(),
             named: RefCell::default(),
             ruled_out: RefCell::default(),
-            has_heard_all: Cell::new(false),
+            has_heard_all: Cell::default(),
             claims: RefCell::default(),
             updating: RefCell::default(),
-            saving: tokio::sync::Mutex::new(()),
-        }
+            saving: tokio::sync::Mutex::default(),
+        });
+        cx.peers.serve(&this, Self::check_socket);
+        cx.peers.serve(&this, Self::update_socket);
+        this
     }
 
     pub fn listeners(&self) -> Result<&Rc<dyn Listeners>, String> {
@@ -250,29 +260,22 @@ impl Sockets {
     }
 
     async fn load(&self) -> Option<BTreeMap<DiskId, Served>> {
-        codec::decode(&small_file::load(&*self.folder, FILE).await.ok()??).ok()
+        codec::decode(&small_file::load(&*self.cx.folder, FILE).await.ok()??).ok()
     }
 
     async fn save(&self) -> Result<(), FileError> {
         let _saving = self.saving.lock().await;
         let body = codec::encode(&*self.served.borrow());
-        small_file::save(&*self.folder, FILE, &body).await
-    }
-}
-
-impl Node {
-    /// As it was founded, which never changes.
-    pub fn cluster(&self) -> ClusterId {
-        self.peers.view().cluster.as_founded()
+        small_file::save(&*self.cx.folder, FILE, &body).await
     }
 
-    /// Has `listeners` serve this node's reservations at their sockets from now on. Those that it
-    /// served when it last ran are back when this returns.
-    pub async fn serve_sockets(self: &Rc<Self>, listeners: Rc<dyn Listeners>) {
-        let remembered = self.sockets.load().await.unwrap_or_default();
-        self.load_owners().await;
-        self.rt().spawn(self.clone().withdraw_sockets(listeners.clone()));
-        assert!(self.sockets.listeners.set(listeners.clone()).is_ok(), "a node has one set of listeners");
+    pub async fn recall(&self) -> Remembered {
+        Remembered(self.load().await.unwrap_or_default())
+    }
+
+    /// The sockets that are remembered are back when this returns.
+    pub fn start(self: &Rc<Self>, listeners: Rc<dyn Listeners>, Remembered(remembered): Remembered) {
+        assert!(self.listeners.set(listeners.clone()).is_ok(), "a node has one set of listeners");
         for (&disk, served) in &remembered {
             if let Err(cause) =
                 listeners.expect(&served.socket, &served.disk_name, &served.export(disk), served.outage)
@@ -282,9 +285,9 @@ impl Node {
         }
         let noted = listeners.expected().into_iter().filter_map(|(_, export)| ReservedExport::parse(&export));
         let disks = remembered.keys().copied().chain(noted.map(|export| export.disk)).collect();
-        self.sockets.unconfirmed.replace(remembered.keys().copied().collect());
-        self.sockets.served.replace(remembered);
-        self.rt().spawn(self.clone().recover_sockets(disks));
+        self.unconfirmed.replace(remembered.keys().copied().collect());
+        self.served.replace(remembered);
+        self.cx.rt().spawn(self.clone().recover_sockets(disks));
     }
 
     /// Catches up with the changes that were made while this node was away, or that it has forgotten.
@@ -299,17 +302,17 @@ impl Node {
                     Following::Failed => drop(asking.take()),
                     Following::Unanswered => {}
                 }
-                self.rt().sleep(self.rt().jitter(RETRY)).await;
+                self.cx.rt().sleep(self.cx.rt().jitter(RETRY)).await;
             }
         };
         let known = join_all(remembered.iter().map(|&disk| insist(disk, asking.clone())));
         let forgotten = async {
             let listed = loop {
-                match self.reserved_here(self.deadline()).await {
+                match self.reserved_here(self.cx.deadline()).await {
                     Ok(listed) => break listed,
                     Err(Unlisted::NoCatalog) => {}
                     Err(Unlisted::MayBeNameless | Unlisted::SilentLog(_)) => {
-                        self.rt().sleep(self.rt().jitter(RETRY)).await
+                        self.cx.rt().sleep(self.cx.rt().jitter(RETRY)).await
                     }
                 }
             };
@@ -322,8 +325,8 @@ impl Node {
         // A path that one disk has given up may be another's, whose VM is waiting there.
         let close_unwanted = async {
             all_answered.recv().await;
-            self.sockets.has_heard_all.set(true);
-            self.sockets.close_unwanted();
+            self.has_heard_all.set(true);
+            self.close_unwanted();
         };
         futures::join!(known, forgotten, close_unwanted);
     }
@@ -331,13 +334,13 @@ impl Node {
     /// A log tells the catalog of a reservation only once. So where a salvage may have lost that, the log is asked.
     async fn reserved_here(&self, deadline: Instant) -> Result<Vec<DiskSummary>, Unlisted> {
         let mut reserved = self.listed_here(deadline).await?;
-        if self.peers.view().losses_accepted == 0 {
+        if self.cx.peers.view().losses_accepted == 0 {
             return Ok(reserved);
         }
         let mut doubted =
-            self.catalog.listed_before_salvages(deadline).await.map_err(|_| Unlisted::NoCatalog)?;
+            self.cx.catalog.listed_before_salvages(deadline).await.map_err(|_| Unlisted::NoCatalog)?;
         doubted.retain(|it| {
-            !self.sockets.ruled_out.borrow().contains(&DiskId(it.id))
+            !self.ruled_out.borrow().contains(&DiskId(it.id))
                 && reserved.iter().all(|listed| listed.id != it.id)
         });
         let mut answers = stream::iter(doubted)
@@ -349,7 +352,7 @@ impl Node {
         while let Some((disk, wanted)) = answers.try_next().await? {
             match wanted {
                 Some(_) => reserved.push(disk),
-                None => drop(self.sockets.ruled_out.borrow_mut().insert(DiskId(disk.id))),
+                None => drop(self.ruled_out.borrow_mut().insert(DiskId(disk.id))),
             }
         }
         Ok(reserved)
@@ -358,53 +361,54 @@ impl Node {
     /// A loss may have taken the name of a disk whose log still has its reservation, and the survey lists those only
     /// once recovery has ended.
     async fn listed_here(&self, deadline: Instant) -> Result<Vec<DiskSummary>, Unlisted> {
-        let name = self.peers.view().name_of(self.peers.me());
-        let list = async || self.catalog.reserved_at(&name, deadline).await.map_err(|_| Unlisted::NoCatalog);
+        let name = self.cx.peers.view().name_of(self.cx.peers.me());
+        let list =
+            async || self.cx.catalog.reserved_at(&name, deadline).await.map_err(|_| Unlisted::NoCatalog);
         // First, since the catalog may answer only once the loss has been accepted.
         let listed = list().await?;
-        let view = self.peers.view();
+        let view = self.cx.peers.view();
         let is_unsurveyed = view.losses.accepted || view.losses.found;
         if view.losses_accepted == 0 || !is_unsurveyed {
             return Ok(listed);
         }
-        match self.rt().deadline(deadline, self.list_nameless_disks(&view)).await {
+        match self.cx.rt().deadline(deadline, self.nameless.list_all(&view)).await {
             Ok(true) => list().await,
             Ok(false) | Err(_) => Err(Unlisted::MayBeNameless),
         }
     }
 
-    pub(crate) async fn check_socket(self: Rc<Self>, _: NodeId, request: CheckSocket) -> Result<(), String> {
+    pub async fn check_socket(self: Rc<Self>, _: NodeId, request: CheckSocket) -> Result<(), String> {
         self.claim_path(request.disk, request.socket).await
     }
 
     async fn claim_path(&self, disk: DiskId, socket: GuestSocket) -> Result<(), String> {
         // The other disk may have been detached while this node was out of reach.
-        if let Some((other, _)) = self.sockets.disk_at(&socket).filter(|&(other, _)| other != disk) {
+        if let Some((other, _)) = self.disk_at(&socket).filter(|&(other, _)| other != disk) {
             self.follow_reservation(other).await;
         }
-        let mut others = self.sockets.earlier_holders(disk, &socket);
-        if !self.sockets.has_path(disk, &socket) {
+        let mut others = self.earlier_holders(disk, &socket);
+        if !self.has_path(disk, &socket) {
             self.check_unheard_logs(disk, &socket).await?;
-            others.extend(self.sockets.contenders(disk, &socket));
+            others.extend(self.contenders(disk, &socket));
         }
         let unanswered = |_| format!("{} was another disk's, whose log doesn't answer", socket.path);
         if let Some(other) = self.still_naming(others).await.map_err(unanswered)? {
             return Err(format!("{} serves disk {other}", socket.path));
         }
-        match self.sockets.disk_at(&socket) {
+        match self.disk_at(&socket) {
             Some((same, _)) if same == disk => {}
             Some((_, other)) => return Err(format!("{} serves disk {other}", socket.path)),
-            None if self.sockets.expected_at(&socket).is_some() => self.sockets.check_room(disk)?,
-            None => self.sockets.check_room(disk).and(self.sockets.listeners()?.check(&socket))?,
+            None if self.expected_at(&socket).is_some() => self.check_room(disk)?,
+            None => self.check_room(disk).and(self.listeners()?.check(&socket))?,
         }
-        self.sockets.claim(disk, &socket, self.rt().now())
+        self.claim(disk, &socket, self.cx.rt().now())
     }
 
     /// For a socket that no log will name, and that is opened at once. So it needs no claim.
-    pub(crate) async fn check_unlogged_socket(&self, socket: &GuestSocket) -> Result<(), String> {
+    pub async fn check_unlogged_socket(&self, socket: &GuestSocket) -> Result<(), String> {
         const NO_DISK: DiskId = DiskId(0);
         let verdict = self.claim_path(NO_DISK, socket.clone()).await;
-        self.sockets.claims.borrow_mut().retain(|&(_, claimant, _)| claimant != NO_DISK);
+        self.claims.borrow_mut().retain(|&(_, claimant, _)| claimant != NO_DISK);
         verdict
     }
 
@@ -412,15 +416,15 @@ impl Node {
     ///
     /// It asks the catalog anew, so that a stopped disk is no obstacle once it has been detached.
     async fn check_unheard_logs(&self, disk: DiskId, socket: &GuestSocket) -> Result<(), String> {
-        if self.sockets.has_heard_all.get() {
+        if self.has_heard_all.get() {
             return Ok(());
         }
-        let (listeners, path) = (self.sockets.listeners()?, &socket.path);
-        let deadline = self.rt().now() + LOOK_TIMEOUT;
-        let node = self.peers.view().name_of(self.peers.me());
+        let (listeners, path) = (self.listeners()?, &socket.path);
+        let deadline = self.cx.rt().now() + LOOK_TIMEOUT;
+        let node = self.cx.peers.view().name_of(self.cx.peers.me());
         let listed = self.reserved_here(deadline).await;
         let mut unheard = listed.map_err(|why| format!("{path} may be another disk's, and {why}"))?;
-        unheard.retain(|it| it.id != disk.0 && !self.sockets.named.borrow().contains_key(&DiskId(it.id)));
+        unheard.retain(|it| it.id != disk.0 && !self.named.borrow().contains_key(&DiskId(it.id)));
         let answers = join_all(unheard.iter().map(|it| self.wanted_socket(DiskId(it.id), deadline))).await;
         for (name, answer) in unheard.iter().map(|it| &it.name).zip(answers) {
             match answer {
@@ -444,13 +448,13 @@ impl Node {
         Ok(())
     }
 
-    pub(crate) async fn update_socket(self: Rc<Self>, _: NodeId, request: UpdateSocket) -> bool {
+    async fn update_socket(self: Rc<Self>, _: NodeId, request: UpdateSocket) -> bool {
         let UpdateSocket { disk, released } = request;
         let has_followed = self.follow_reservation(disk).await == Following::Done;
         if has_followed {
-            self.sockets.claims.borrow_mut().retain(|&(_, claimant, _)| claimant != disk);
+            self.claims.borrow_mut().retain(|&(_, claimant, _)| claimant != disk);
         }
-        if let (Some((socket, token)), Ok(listeners)) = (released, self.sockets.listeners()) {
+        if let (Some((socket, token)), Ok(listeners)) = (released, self.listeners()) {
             listeners.release(&socket, &ReservedExport { disk, token }.name());
         }
         has_followed
@@ -459,33 +463,33 @@ impl Node {
     /// Makes this node's socket for the disk what the disk's log says.
     async fn follow_reservation(&self, disk: DiskId) -> Following {
         let lock = {
-            let mut updating = self.sockets.updating.borrow_mut();
+            let mut updating = self.updating.borrow_mut();
             updating.retain(|_, lock| Rc::strong_count(lock) > 1);
             updating.entry(disk).or_default().clone()
         };
         let _updating = lock.lock().await;
-        let deadline = self.rt().now() + LOOK_TIMEOUT;
+        let deadline = self.cx.rt().now() + LOOK_TIMEOUT;
         let Ok(wanted) = self.wanted_socket(disk, deadline).await else { return Following::Unanswered };
         match &wanted {
-            Some(served) => self.sockets.named.borrow_mut().insert(disk, served.socket.clone()),
-            None => self.sockets.named.borrow_mut().remove(&disk),
+            Some(served) => self.named.borrow_mut().insert(disk, served.socket.clone()),
+            None => self.named.borrow_mut().remove(&disk),
         };
-        let is_unchanged = self.sockets.served.borrow().get(&disk) == wanted.as_ref();
-        if is_unchanged && !self.sockets.unconfirmed.borrow().contains(&disk) {
-            return wanted.map_or(Following::Done, |served| self.sockets.renew(&served));
+        let is_unchanged = self.served.borrow().get(&disk) == wanted.as_ref();
+        if is_unchanged && !self.unconfirmed.borrow().contains(&disk) {
+            return wanted.map_or(Following::Done, |served| self.renew(&served));
         }
         let Ok(obstacle) = self.obstacle(disk, wanted.as_ref()).await else {
             return Following::Unanswered;
         };
         let name = wanted.as_ref().map_or_else(|| disk.to_string(), |served| served.disk_name.clone());
         let outcome = match obstacle {
-            Some(cause) => self.sockets.set(disk, None).and(Err(cause)),
-            None => self.sockets.set(disk, wanted),
+            Some(cause) => self.set(disk, None).and(Err(cause)),
+            None => self.set(disk, wanted),
         };
         if let Err(cause) = &outcome {
             tracing::warn!(disk = name, cause, "cannot serve a VM's socket");
         }
-        if !is_unchanged && let Err(cause) = self.sockets.save().await {
+        if !is_unchanged && let Err(cause) = self.save().await {
             tracing::warn!(%cause, "cannot note the VMs' sockets; after a restart they wait for the catalog");
         }
         if outcome.is_ok() { Following::Done } else { Following::Failed }
@@ -495,19 +499,19 @@ impl Node {
     async fn obstacle(&self, disk: DiskId, wanted: Option<&Served>) -> Result<Option<String>, Error> {
         let Some(served @ Served { socket, .. }) = wanted else { return Ok(None) };
         // A note of this very export is newer than a file that says otherwise.
-        if self.sockets.expected_at(socket).is_some_and(|(_, export)| export == served.export(disk)) {
+        if self.expected_at(socket).is_some_and(|(_, export)| export == served.export(disk)) {
             return Ok(None);
         }
-        Ok(match self.still_naming(self.sockets.earlier_holders(disk, socket)).await? {
+        Ok(match self.still_naming(self.earlier_holders(disk, socket)).await? {
             Some(other) => Some(format!("{} serves disk {other}", socket.path)),
-            None => self.sockets.doubt(disk, socket),
+            None => self.doubt(disk, socket),
         })
     }
 
     /// The name of one of these disks whose log still names that path.
     async fn still_naming(&self, disks: BTreeSet<(DiskId, String)>) -> Result<Option<String>, Error> {
         for (other, path) in disks {
-            let wanted = self.wanted_socket(other, self.rt().now() + LOOK_TIMEOUT).await?;
+            let wanted = self.wanted_socket(other, self.cx.rt().now() + LOOK_TIMEOUT).await?;
             if let Some(held) = wanted.filter(|held| held.socket.path == path) {
                 return Ok(Some(held.disk_name));
             }
@@ -516,12 +520,12 @@ impl Node {
     }
 
     async fn wanted_socket(&self, disk: DiskId, deadline: Instant) -> Result<Option<Served>, Error> {
-        let reservation = match self.gateway.describe(disk, Settle::No, deadline).await {
+        let reservation = match self.cx.gateway.describe(disk, Settle::No, deadline).await {
             Err(Error::Refused(Refusal::NoSuchDisk)) => None,
             outcome => outcome?.meta.reservation,
         };
-        let view = self.peers.view();
-        let me = view.member(self.peers.me()).ok_or(Error::Unavailable)?;
+        let view = self.cx.peers.view();
+        let me = view.member(self.cx.peers.me()).ok_or(Error::Unavailable)?;
         Ok(reservation.and_then(|held| {
             let part = held.part_at(&me.name)?;
             let (socket, token) = (part.socket.clone()?.into(), part.token);

@@ -1,10 +1,12 @@
 //! Keeping the API's tokens in the epoch.
 
+use std::rc::Rc;
+
 use kelpie_epoch::{TokenRecord, TokenRole, View};
 use kelpie_membership::Request;
 use kelpie_node_api::{Error, KnownToken, Refusal, Role, TokenInfo, TokenList};
 
-use crate::Node;
+use crate::wiring::context::Context;
 
 /// Every node writes them all with each epoch. This allows one for each of 1,000 hosts, and as many again.
 const TOKENS_MAX: usize = 2048;
@@ -20,21 +22,30 @@ fn check_room(view: &View, name: &str) -> Result<(), Refusal> {
     }
 }
 
-impl Node {
+/// Creates, revokes and lists tokens. The epoch has their state.
+pub(crate) struct Tokens {
+    cx: Rc<Context>,
+}
+
+impl Tokens {
+    pub fn new(cx: &Rc<Context>) -> Rc<Self> {
+        Rc::new(Self { cx: cx.clone() })
+    }
+
     /// Returns once the view has every epoch that was decided before this was called. Only a decision shows that, so it
     /// revokes a name that no token can have.
     async fn catch_up_with_voters(&self) -> Result<(), Error> {
-        let nothing = Request::SetToken { name: format!("({})", self.rt().random()), record: None };
-        self.request(nothing, self.peers.view().number.into()).await
+        let nothing = Request::SetToken { name: format!("({})", self.cx.rt().random()), record: None };
+        self.cx.request(nothing, self.cx.peers.view().number.into()).await
     }
 
-    pub(crate) async fn order_token(&self, token: KnownToken, epoch_seen: u64) -> Result<(), Error> {
+    pub async fn order_token(&self, token: KnownToken, epoch_seen: u64) -> Result<(), Error> {
         let KnownToken { digest, info: TokenInfo { name, role, node, prefix, expires, suspended: _ } } =
             token;
-        if check_room(&self.peers.view(), &name).is_err() {
+        if check_room(&self.cx.peers.view(), &name).is_err() {
             self.catch_up_with_voters().await?;
         }
-        let view = self.peers.view();
+        let view = self.cx.peers.view();
         check_room(&view, &name)?;
         let role = match role {
             Role::Viewer => TokenRole::Viewer,
@@ -44,24 +55,25 @@ impl Node {
         };
         let record = Some(Box::new(TokenRecord { digest, role, node, prefix, expires }));
         // The checks hold as of this view, so any later change to that name must supersede the order.
-        self.request(Request::SetToken { name, record }, epoch_seen.min(view.number).into()).await
+        self.cx.request(Request::SetToken { name, record }, epoch_seen.min(view.number).into()).await
     }
 
     /// It goes to the voters even if this node knows no such token, since its view may be old. If they carry it out,
     /// nothing has been done to that name since the view.
-    pub(crate) async fn order_revocation(&self, name: &str, epoch_seen: u64) -> Result<(), Error> {
-        let view = self.peers.view();
-        self.request(
-            Request::SetToken { name: name.into(), record: None },
-            epoch_seen.min(view.number).into(),
-        )
-        .await?;
+    pub async fn order_revocation(&self, name: &str, epoch_seen: u64) -> Result<(), Error> {
+        let view = self.cx.peers.view();
+        self.cx
+            .request(
+                Request::SetToken { name: name.into(), record: None },
+                epoch_seen.min(view.number).into(),
+            )
+            .await?;
         if view.tokens.contains_key(name) { Ok(()) } else { Err(Refusal::NoSuchToken.into()) }
     }
 
-    pub(crate) async fn end_suspension(&self, name: &str, epoch_seen: u64) -> Result<(), Error> {
+    pub async fn end_suspension(&self, name: &str, epoch_seen: u64) -> Result<(), Error> {
         self.check_tokens().await?;
-        let view = self.peers.view();
+        let view = self.cx.peers.view();
         let record = view.tokens.get(name).ok_or(Refusal::NoSuchToken)?;
         if !record.role.is_suspended() {
             return Ok(());
@@ -69,17 +81,18 @@ impl Node {
         let record =
             Some(Box::new(TokenRecord { role: record.role.with_suspension(false), ..record.clone() }));
         // A revocation since this view supersedes the order.
-        self.request(Request::SetToken { name: name.into(), record }, epoch_seen.min(view.number).into())
+        self.cx
+            .request(Request::SetToken { name: name.into(), record }, epoch_seen.min(view.number).into())
             .await
     }
 
     /// Returns once the view has every revocation from before the call.
-    pub(crate) async fn check_tokens(&self) -> Result<(), Error> {
-        Box::pin(self.membership.check_tokens()).await.map_err(|_| Error::Unavailable)
+    pub async fn check_tokens(&self) -> Result<(), Error> {
+        Box::pin(self.cx.membership.check_tokens()).await.map_err(|_| Error::Unavailable)
     }
 
-    pub(crate) async fn next_tokens(&self, epoch: Option<u64>) -> TokenList {
-        let mut views = self.peers.views();
+    pub async fn next_tokens(&self, epoch: Option<u64>) -> TokenList {
+        let mut views = self.cx.peers.views();
         let Ok(view) = views.wait_for(|view| Some(view.number) != epoch).await.map(|view| view.clone())
         else {
             return std::future::pending().await;

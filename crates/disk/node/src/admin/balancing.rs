@@ -12,8 +12,9 @@ use kelpie_peers::{Call, Kind, Once, policy};
 use kelpie_types::{COPIES, Map, NodeId, Partition};
 use serde::{Deserialize, Serialize};
 
-use crate::Node;
 use crate::health::report::NodeReport;
+use crate::health::reports::Reports;
+use crate::wiring::context::Context;
 
 const LOOK_INTERVAL: Duration = Duration::from_secs(1);
 const CALL_TIMEOUT: Duration = Duration::from_secs(2);
@@ -28,7 +29,7 @@ const UNSETTLED_MAX: f64 = 0.01;
 
 /// Asks the surveyor to look at the balance.
 #[derive(Serialize, Deserialize)]
-pub(crate) struct Rebalance;
+struct Rebalance;
 
 impl Call for Rebalance {
     const KIND: Kind = Kind::Rebalance;
@@ -43,43 +44,62 @@ fn has_changed(before: Usage, now: Usage) -> bool {
         || larger as f64 > smaller as f64 * CAPACITY_STEP
 }
 
-impl Node {
-    pub(crate) async fn watch_fullness(self: Rc<Self>) {
+/// Watches this node's fullness, and the whole cluster's if this is the surveyor.
+pub(crate) struct Balancing {
+    cx: Rc<Context>,
+    reports: Rc<Reports>,
+    /// Has a permit if some node has asked this one, as the surveyor, to look at the balance.
+    balance_due: tokio::sync::Notify,
+}
+
+impl Balancing {
+    pub fn new(cx: &Rc<Context>, reports: &Rc<Reports>) -> Rc<Self> {
+        let this = Rc::new(Self {
+            cx: cx.clone(),
+            reports: reports.clone(),
+            balance_due: tokio::sync::Notify::default(),
+        });
+        cx.peers.serve(&this, Self::rebalance);
+        this
+    }
+
+    pub async fn watch_fullness(self: Rc<Self>) {
         let mut told: Option<(NodeId, Usage)> = None;
-        self.holder.ask(async |there| there.holder.store().until_in_service().await).await;
+        self.cx.holder.ask(async |there| there.holder.store().until_in_service().await).await;
         loop {
-            self.rt().sleep(LOOK_INTERVAL).await;
-            let (usage, view) = (self.holder.read(|there| there.holder.usage()).await, self.peers.view());
-            let Some((surveyor, me)) = view.surveyor().zip(view.member(self.peers.me())) else { continue };
+            self.cx.rt().sleep(LOOK_INTERVAL).await;
+            let (usage, view) =
+                (self.cx.holder.read(|there| there.holder.usage()).await, self.cx.peers.view());
+            let Some((surveyor, me)) = view.surveyor().zip(view.member(self.cx.peers.me())) else { continue };
             let assumed = match told {
                 Some((node, usage)) if node == surveyor => usage,
                 _ => Usage { used: 0, capacity: u64::from(me.auto_weight) << 20 },
             };
-            if has_changed(assumed, usage) && self.peers.call(surveyor, Rebalance).await.is_ok() {
+            if has_changed(assumed, usage) && self.cx.peers.call(surveyor, Rebalance).await.is_ok() {
                 told = Some((surveyor, usage));
             }
         }
     }
 
-    pub(crate) async fn rebalance(self: Rc<Self>, _: NodeId, _: Rebalance) {
+    async fn rebalance(self: Rc<Self>, _: NodeId, _: Rebalance) {
         self.balance_due.notify_one();
     }
 
-    pub(crate) async fn keep_balance(self: Rc<Self>) {
+    pub async fn keep_balance(self: Rc<Self>) {
         let mut balancer = Balancer::default();
         loop {
             self.balance_due.notified().await;
-            let view = self.peers.view();
-            if view.surveyor() == Some(self.peers.me()) && !self.balance(&mut balancer, &view).await {
+            let view = self.cx.peers.view();
+            if view.surveyor() == Some(self.cx.peers.me()) && !self.balance(&mut balancer, &view).await {
                 self.balance_due.notify_one();
             }
-            self.rt().sleep(PAUSE_MIN.max(PAUSE_PER_MEMBER * view.members.len() as u32)).await;
+            self.cx.rt().sleep(PAUSE_MIN.max(PAUSE_PER_MEMBER * view.members.len() as u32)).await;
         }
     }
 
     /// Says whether the cluster is settled, and as even as it need be.
     async fn balance(&self, balancer: &mut Balancer, view: &View) -> bool {
-        let reports = self.reports(view, |member| member.state == State::Up, &[]).await;
+        let reports = self.reports.gather(view, |member| member.state == State::Up, &[]).await;
         let mut usages = Map::default();
         for (member, report) in view.members.iter().zip(&reports) {
             let report = report.as_ref().filter(|report| !report.holder.is_loading);
@@ -91,9 +111,9 @@ impl Node {
             return is_settled;
         }
         // Fitting takes a while, and the weights suit only these members.
-        if self.peers.view().members == view.members {
+        if self.cx.peers.view().members == view.members {
             let nodes = plan.len();
-            let outcome = self.membership.request_as_of(Request::Reweigh(plan), view.number.into()).await;
+            let outcome = self.cx.membership.request_as_of(Request::Reweigh(plan), view.number.into()).await;
             tracing::info!(nodes, is_settled, ?outcome, "asked for new weights, to even out fullness");
         }
         false

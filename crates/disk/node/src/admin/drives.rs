@@ -9,14 +9,13 @@ use kelpie_peers::{Call, Handling, Kind, Once, Repeated, policy};
 use kelpie_types::NodeId;
 use serde::{Deserialize, Serialize};
 
-use crate::Node;
-use crate::admin::cluster::id_of;
+use crate::wiring::context::{Context, id_of};
 
 const LIST_TIMEOUT: Duration = Duration::from_secs(3);
 const CHANGE_TIMEOUT: Duration = Duration::from_secs(20);
 
 #[derive(Clone, Serialize, Deserialize)]
-pub(crate) struct ListDrives;
+struct ListDrives;
 
 impl Call for ListDrives {
     const KIND: Kind = Kind::ListDrives;
@@ -26,7 +25,7 @@ impl Call for ListDrives {
 policy!(ListDrives => Repeated(LIST_TIMEOUT));
 
 #[derive(Serialize, Deserialize)]
-pub(crate) struct ChangeDrive(DriveCommand);
+struct ChangeDrive(DriveCommand);
 
 impl Call for ChangeDrive {
     const KIND: Kind = Kind::ChangeDrive;
@@ -36,27 +35,36 @@ impl Call for ChangeDrive {
 
 policy!(ChangeDrive => Once(CHANGE_TIMEOUT));
 
-impl Node {
-    pub(crate) async fn ask_for_drives(&self, node: &str) -> Result<NodeDrives, Error> {
-        let node = id_of(&self.peers.view(), node)?;
-        self.peers.call(node, ListDrives).await.map_err(|_| Error::Unavailable)
+/// Both ends of a command on a drive.
+pub(crate) struct DriveAdmin {
+    cx: Rc<Context>,
+}
+
+impl DriveAdmin {
+    pub fn new(cx: &Rc<Context>) -> Rc<Self> {
+        let this = Rc::new(Self { cx: cx.clone() });
+        cx.peers.serve(&this, Self::list_own_drives);
+        cx.peers.serve(&this, Self::change_own_drive);
+        this
     }
 
-    pub(crate) async fn send_drive_command(&self, node: &str, command: DriveCommand) -> Result<(), Error> {
-        let node = id_of(&self.peers.view(), node)?;
-        self.peers.call(node, ChangeDrive(command)).await.map_err(|_| Error::Unknown)?
+    pub async fn list(&self, node: &str) -> Result<NodeDrives, Error> {
+        let node = id_of(&self.cx.peers.view(), node)?;
+        self.cx.peers.call(node, ListDrives).await.map_err(|_| Error::Unavailable)
     }
 
-    pub(crate) async fn list_own_drives(self: Rc<Self>, _: NodeId, _: ListDrives) -> NodeDrives {
-        self.holder.read(|there| there.holder.store().describe()).await
+    pub async fn change(&self, node: &str, command: DriveCommand) -> Result<(), Error> {
+        let node = id_of(&self.cx.peers.view(), node)?;
+        self.cx.peers.call(node, ChangeDrive(command)).await.map_err(|_| Error::Unknown)?
     }
 
-    pub(crate) async fn change_own_drive(
-        self: Rc<Self>,
-        _: NodeId,
-        request: ChangeDrive,
-    ) -> Result<(), Error> {
-        let outcome = self.holder.ask(async move |there| there.holder.store().execute(request.0).await).await;
+    async fn list_own_drives(self: Rc<Self>, _: NodeId, _: ListDrives) -> NodeDrives {
+        self.cx.holder.read(|there| there.holder.store().describe()).await
+    }
+
+    async fn change_own_drive(self: Rc<Self>, _: NodeId, request: ChangeDrive) -> Result<(), Error> {
+        let outcome =
+            self.cx.holder.ask(async move |there| there.holder.store().execute(request.0).await).await;
         outcome.map_err(|error| match error {
             CommandError::Superseded => Refusal::Superseded.into(),
             CommandError::NoSuchDrive => Refusal::NoSuchDrive.into(),

@@ -10,12 +10,12 @@ use kelpie_membership::Request;
 use kelpie_node_api::{DiskSummary, Error, Parent, Refusal, Ticket, check_size};
 use kelpie_types::{DiskId, codec};
 
-use crate::Node;
+use super::Disks;
 
 const RETRY: Duration = Duration::from_millis(100);
 
-impl Node {
-    pub(crate) async fn create(
+impl Disks {
+    pub(super) async fn create(
         &self,
         name: &str,
         size: u64,
@@ -27,16 +27,16 @@ impl Node {
             name: name.into(),
             size,
             parent: None,
-            created: self.rt().unix_time(),
+            created: self.cx.rt().unix_time(),
             ..DiskSummary::default()
         };
-        let deadline = self.deadline();
+        let deadline = self.cx.deadline();
         let blank = async |disk| Ok(Meta::new(disk, size));
         while !self.try_to_make(&draft, ticket, prefix, deadline, &blank).await? {}
         Ok(())
     }
 
-    pub(crate) async fn create_clone(
+    pub(super) async fn create_clone(
         &self,
         name: &str,
         parent_name: &str,
@@ -44,12 +44,12 @@ impl Node {
         ticket: Ticket,
         prefix: Option<&str>,
     ) -> Result<(), Error> {
-        let deadline = self.deadline();
-        let parent = DiskId(self.find(parent_name, deadline).await?.id);
+        let deadline = self.cx.deadline();
+        let parent = DiskId(self.cx.find_disk(parent_name, deadline).await?.id);
         loop {
             // What was seen of the parent comes from before the reservation. So if that is buried and
             // its hold lifted, the parent will refuse the hold should it arrive late.
-            let (meta, snapshot) = self.gateway.stored_snapshot(parent, snapshot_name, deadline).await?;
+            let (meta, snapshot) = self.cx.gateway.stored_snapshot(parent, snapshot_name, deadline).await?;
             let draft = DiskSummary {
                 name: name.into(),
                 size: snapshot.size,
@@ -58,12 +58,15 @@ impl Node {
                     disk: parent_name.into(),
                     snapshot: snapshot_name.into(),
                 }),
-                created: self.rt().unix_time(),
+                created: self.cx.rt().unix_time(),
                 ..DiskSummary::default()
             };
             let hold = async |clone| {
                 let action = Action::Hold { snapshot: snapshot.position, clone };
-                self.gateway.act(parent, self.rt().random(), meta.recent.count(), action, deadline).await?;
+                self.cx
+                    .gateway
+                    .act(parent, self.cx.rt().random(), meta.recent.count(), action, deadline)
+                    .await?;
                 Ok(Meta::clone_of(clone, parent, &snapshot))
             };
             if self.try_to_make(&draft, ticket, prefix, deadline, hold).await? {
@@ -74,7 +77,7 @@ impl Node {
 
     /// Makes a refusal final. An earlier try of this very command may have taken the last place, or got its
     /// hold before the snapshot was deleted. Then the command is done, or must be kept from finishing later.
-    pub(crate) async fn settle_creation(
+    pub(super) async fn settle_creation(
         &self,
         name: &str,
         ticket: Ticket,
@@ -94,16 +97,16 @@ impl Node {
         // No try with a ticket for a name that was taken gets anywhere.
         let is_done = may_have_a_rival
             && ticket.disk.is_none()
-            && self.catalog.refuse(name, ticket, self.deadline()).await?;
+            && self.cx.catalog.refuse(name, ticket, self.cx.deadline()).await?;
         if is_done { Ok(()) } else { outcome }
     }
 
     /// The catalog has forgotten a disk, which takes three losses. The survey gives it a name again.
     async fn leave_id_to_its_disk(&self, disk: DiskId, deadline: Instant) -> Result<(), Error> {
         tracing::warn!(id = disk.0, "the catalog has lost a disk, and handed its id out again");
-        self.catalog.doubt(disk, deadline).await.map_err(|_| Error::Unavailable)?;
+        self.cx.catalog.doubt(disk, deadline).await.map_err(|_| Error::Unavailable)?;
         // If the voters can't be had, health isn't ok anyway.
-        let _ = self.membership.request(Request::ReportLoss).await;
+        let _ = self.cx.membership.request(Request::ReportLoss).await;
         Ok(())
     }
 
@@ -119,14 +122,14 @@ impl Node {
         if ticket.disk.is_some() {
             return Err(Refusal::NameTaken.into());
         }
-        let disk = self.catalog.reserve(draft.clone(), prefix, deadline).await?;
+        let disk = self.cx.catalog.reserve(draft.clone(), prefix, deadline).await?;
         let created = async {
             let state = codec::encode(&prepare(disk).await?);
-            Ok(self.logs.create(disk.into(), state).await)
+            Ok(self.cx.logs.create(disk.into(), state).await)
         };
         let error = match created.await {
             Ok(Ok(())) => {
-                let published = self.catalog.publish(disk, &draft.name, ticket, deadline).await;
+                let published = self.cx.catalog.publish(disk, &draft.name, ticket, deadline).await;
                 return published.unwrap_or(Err(Error::Unknown));
             }
             Ok(Err(CreateError::Exists)) => {
@@ -135,11 +138,11 @@ impl Node {
             Ok(Err(CreateError::Unavailable)) => Error::Unavailable,
             Err(error) => error,
         };
-        let _ = self.catalog.abandon(disk, deadline).await;
+        let _ = self.cx.catalog.abandon(disk, deadline).await;
         match error {
             Error::Refused(refusal) if refusal != Refusal::Superseded => Err(refusal.into()),
             _ => {
-                self.rt().sleep(RETRY).await;
+                self.cx.rt().sleep(RETRY).await;
                 Ok(false)
             }
         }

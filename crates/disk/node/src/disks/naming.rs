@@ -7,35 +7,30 @@ use kelpie_inode::Action;
 use kelpie_node_api::{Error, Refusal, Ticket, check_labels, check_name};
 use kelpie_types::DiskId;
 
-use crate::Node;
+use super::Disks;
 
-impl Node {
-    pub(crate) fn blank_ticket(&self, name: &str) -> Ticket {
-        let id = self.rt().random() >> (u64::BITS - f64::MANTISSA_DIGITS);
-        Ticket { id, name_checksum: Ticket::checksum_of(name), ..Ticket::default() }
-    }
-
+impl Disks {
     /// The catalog is asked both before and after the disk's log. So a rename that the second answer doesn't show has
     /// yet to reach that log, and will supersede the ticket there.
-    pub(crate) async fn issue_ticket(&self, name: &str) -> Result<Ticket, Error> {
+    pub async fn issue_ticket(&self, name: &str) -> Result<Ticket, Error> {
         check_name(name)?;
-        let (deadline, mut ticket) = (self.deadline(), self.blank_ticket(name));
+        let (deadline, mut ticket) = (self.cx.deadline(), self.cx.blank_ticket(name));
         loop {
-            let (found, catalog_seen) = self.catalog.look_up_for_ticket(name, deadline).await?;
+            let (found, catalog_seen) = self.cx.catalog.look_up_for_ticket(name, deadline).await?;
             let Some(disk) = found.map(|found| DiskId(found.id)) else {
                 return Ok(Ticket { disk: None, disk_seen: 0, catalog_seen, ..ticket });
             };
             if ticket.disk == Some(disk.0) {
                 return Ok(Ticket { catalog_seen, ..ticket });
             }
-            if self.is_log_gone(disk).await {
+            if self.nameless.is_log_gone(disk).await {
                 return Ok(Ticket { disk: Some(disk.0), disk_seen: 0, catalog_seen, ..ticket });
             }
-            match self.gateway.commands_seen(disk, deadline).await {
+            match self.cx.gateway.commands_seen(disk, deadline).await {
                 Ok(seen) => (ticket.disk, ticket.disk_seen) = (Some(disk.0), seen),
                 // It was being deleted, and by now the catalog knows, unless a salvage has made it forget.
                 Err(Error::Refused(Refusal::NoSuchDisk)) => {
-                    self.catalog.unlist(disk, deadline).await.map_err(|_| Error::Unavailable)?;
+                    self.cx.catalog.unlist(disk, deadline).await.map_err(|_| Error::Unavailable)?;
                 }
                 Err(error) => return Err(error),
             }
@@ -43,7 +38,7 @@ impl Node {
     }
 
     /// The catalog's `rename.rs` explains the steps.
-    pub(crate) async fn rename(
+    pub(super) async fn rename(
         &self,
         disk: DiskId,
         from: &str,
@@ -55,19 +50,19 @@ impl Node {
         // No two renames may share an id, which the caller chooses. But of those that saw one count, only one begins.
         let unique = ticket.id << u32::BITS | u64::from(ticket.catalog_seen as u32);
         let ticket = Ticket { id: unique, ..ticket };
-        let deadline = self.deadline();
-        let Some(prepared) = self.catalog.prepare_rename(disk, from, to, ticket, prefix, deadline).await?
+        let deadline = self.cx.deadline();
+        let Some(prepared) = self.cx.catalog.prepare_rename(disk, from, to, ticket, prefix, deadline).await?
         else {
             return Ok(());
         };
         let fenced = match broken(Rule::KeepTicketsAcrossRename) {
             true => Ok(()),
-            false => self.gateway.act(disk, ticket.id, ticket.disk_seen, Action::Renaming, deadline).await,
+            false => self.cx.gateway.act(disk, ticket.id, ticket.disk_seen, Action::Renaming, deadline).await,
         };
-        self.catalog.end_rename(prepared, fenced, deadline).await
+        self.cx.catalog.end_rename(prepared, fenced, deadline).await
     }
 
-    pub(crate) async fn label(
+    pub(super) async fn label(
         &self,
         disk: DiskId,
         labels: BTreeMap<String, Option<String>>,
@@ -75,6 +70,6 @@ impl Node {
         prefix: Option<&str>,
     ) -> Result<(), Error> {
         check_labels(labels.iter().map(|(key, value)| (&**key, value.as_deref().unwrap_or_default())))?;
-        self.catalog.label(disk, labels, ticket, prefix, self.deadline()).await
+        self.cx.catalog.label(disk, labels, ticket, prefix, self.cx.deadline()).await
     }
 }

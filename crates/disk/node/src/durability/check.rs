@@ -14,9 +14,9 @@ use kelpie_peers::{Call, Handling, Kind, WhileAlive, policy};
 use kelpie_types::{BLOCK_SIZE, COPIES, DiskId, NodeId, ObjectId};
 use serde::{Deserialize, Serialize};
 
-use crate::Node;
-use crate::durability::inventory::{Inventory, Named, OBJECTS_AT_ONCE, Search, may_be_outrun};
+use crate::durability::inventory::{Inventories, Inventory, Named, OBJECTS_AT_ONCE, Search, may_be_outrun};
 use crate::health::status::list_some;
+use crate::wiring::context::Context;
 
 pub(crate) const FINDINGS_MAX: usize = 20;
 /// How many stretches of lost bytes one finding lists.
@@ -27,7 +27,7 @@ const REPAIR_STALLS_MAX: u32 = 8;
 /// Without repair, copies that recovery may be about to complete are waited for this long.
 const CATCH_UP_STALLS_MAX: u32 = 3;
 /// A node works on this many regions at once. It deals out any more that its API is asked for.
-pub(crate) const REGIONS_AT_ONCE: usize = 4;
+const REGIONS_AT_ONCE: usize = 4;
 /// Three holders with guests may take this long to read a full region.
 const REGION_TIMEOUT: Duration = Duration::from_secs(12 * 3600);
 const SILENCE_TIMEOUT: Duration = Duration::from_secs(2);
@@ -37,7 +37,7 @@ type Faulty = BTreeMap<ObjectId, Inspection>;
 
 /// Has a node check one region of a disk.
 #[derive(Clone, Serialize, Deserialize)]
-pub(crate) struct CheckRegion {
+struct CheckRegion {
     name: String,
     disk: DiskId,
     region: Region,
@@ -61,9 +61,27 @@ pub(crate) fn note(report: &mut CheckReport, finding: impl FnOnce() -> String) {
     }
 }
 
-impl Node {
+/// Runs `kelpie check` on disks, a region at a time.
+pub(crate) struct Checker {
+    cx: Rc<Context>,
+    inventories: Rc<Inventories>,
+    /// One for each region that may be checked here at once.
+    permits: tokio::sync::Semaphore,
+}
+
+impl Checker {
+    pub fn new(cx: &Rc<Context>, inventories: &Rc<Inventories>) -> Rc<Self> {
+        let this = Rc::new(Self {
+            cx: cx.clone(),
+            inventories: inventories.clone(),
+            permits: tokio::sync::Semaphore::new(REGIONS_AT_ONCE),
+        });
+        cx.peers.serve(&this, Self::check_for_peer);
+        this
+    }
+
     /// It goes a region at a time, so that its memory doesn't grow with the disk.
-    pub(crate) async fn check_copies(
+    pub async fn check_copies(
         &self,
         name: &str,
         disk: DiskId,
@@ -81,11 +99,11 @@ impl Node {
 
     /// One node's thread can't walk a fleet's inodes, so what it has no room for goes to any other.
     async fn deal_out(&self, request: CheckRegion) -> Checked {
-        if self.check_permits.available_permits() == 0 {
-            let view = self.peers.view();
+        if self.permits.available_permits() == 0 {
+            let view = self.cx.peers.view();
             let up: Vec<_> = view.members.iter().filter(|member| member.state == State::Up).collect();
-            if let Some(member) = up.get(self.rt().random() as usize % up.len().max(1)) {
-                let call = self.peers.call(member.id, request.clone());
+            if let Some(member) = up.get(self.cx.rt().random() as usize % up.len().max(1)) {
+                let call = self.cx.peers.call(member.id, request.clone());
                 match call.await {
                     Ok(Err(Error::Unavailable)) | Err(_) => {}
                     Ok(checked) => return checked,
@@ -95,22 +113,22 @@ impl Node {
         self.check_region(&request).await
     }
 
-    pub(crate) async fn check_for_peer(self: Rc<Self>, _: NodeId, request: CheckRegion) -> Checked {
+    async fn check_for_peer(self: Rc<Self>, _: NodeId, request: CheckRegion) -> Checked {
         self.check_region(&request).await
     }
 
     async fn check_region(&self, request: &CheckRegion) -> Checked {
-        let _permit = self.check_permits.acquire().await;
+        let _permit = self.permits.acquire().await;
         let &CheckRegion { ref name, disk, ref region, options } = request;
         let mut report = CheckReport::default();
-        let Inventory { meta, has_clones, named, is_whole, is_behind, .. } = match self
-            .inventory(disk, region)
-            .await
-        {
-            Ok(inventory) => inventory,
-            Err(Error::Unavailable) => return Ok((Box::pin(self.report_lost_list(name, disk)).await?, None)),
-            Err(error) => return Err(error),
-        };
+        let Inventory { meta, has_clones, named, is_whole, is_behind, .. } =
+            match self.inventories.inventory(disk, region).await {
+                Ok(inventory) => inventory,
+                Err(Error::Unavailable) => {
+                    return Ok((Box::pin(self.report_lost_list(name, disk)).await?, None));
+                }
+                Err(error) => return Err(error),
+            };
         if is_behind {
             report.unchecked = 1;
             note(&mut report, || {
@@ -134,8 +152,8 @@ impl Node {
         }
         let outrun = match (may_be_outrun(&meta), options.repair) {
             (false, _) => Ok(Vec::new()),
-            (true, false) => self.outrun(disk, region, Search::Check).await,
-            (true, true) => self.outrun_for_good(disk, region, Search::Check).await,
+            (true, false) => self.inventories.outrun(disk, region, Search::Check).await,
+            (true, true) => self.inventories.outrun_for_good(disk, region, Search::Check).await,
         };
         let outrun = match outrun {
             // As when all of an object's homes are silent. An error would hide that finding.
@@ -146,7 +164,8 @@ impl Node {
             }
             outcome => outcome?,
         };
-        let (left, view) = (self.remains_of_outrun(disk, region, &outrun).await?, self.peers.view());
+        let (left, view) =
+            (self.inventories.remains_of_outrun(disk, region, &outrun).await?, self.cx.peers.view());
         let is_any_down = view.members.iter().any(|member| member.state == State::Down);
         for &object in &outrun {
             faulty.remove(&object);
@@ -167,7 +186,7 @@ impl Node {
         });
         if (is_lost || !outrun.is_empty()) && !view.losses.found {
             // So that health shows it. If the voters can't be had, health isn't ok anyway.
-            let _ = self.membership.request(Request::ReportLoss).await;
+            let _ = self.cx.membership.request(Request::ReportLoss).await;
         }
         for (object, inspection) in faulty {
             let loss = loss_of(object, &inspection);
@@ -193,11 +212,11 @@ impl Node {
 
     /// For a disk that can't be taken over, if that is because its list of snapshots has no copy.
     async fn report_lost_list(&self, name: &str, disk: DiskId) -> Result<CheckReport, Error> {
-        let inspection = self.lost_snapshot_list(disk).await.ok_or(Error::Unavailable)?;
+        let inspection = self.inventories.lost_snapshot_list(disk).await.ok_or(Error::Unavailable)?;
         let finding = format!(
             "{name}: it can't be opened, since its list of snapshots has {}. Bring back a drive or a node that has that. \
              Failing that, the disk can be deleted after `kelpie cluster accept-loss`",
-            describe(&self.peers.view(), &inspection)
+            describe(&self.cx.peers.view(), &inspection)
         );
         Ok(CheckReport {
             objects: 1,
@@ -217,11 +236,11 @@ impl Node {
         report: &mut CheckReport,
     ) -> Result<(Faulty, BTreeMap<ObjectId, Remains>), Error> {
         let reading = (!options.quick).then(|| Reading {
-            run: options.run.unwrap_or_else(|| self.rt().random()),
+            run: options.run.unwrap_or_else(|| self.cx.rt().random()),
             unshared: (!has_clones).then_some(*disk),
             repair: options.repair,
         });
-        let found = self.gateway.objects().inspect(objects, reading).await;
+        let found = self.cx.gateway.objects().inspect(objects, reading).await;
         report.bytes_read = report.bytes_read.saturating_add(found.bytes_read);
         let mut faulty = found.faulty;
         self.drop_freed(request, &mut faulty, report).await?;
@@ -240,7 +259,7 @@ impl Node {
         if faulty.is_empty() {
             return Ok(());
         }
-        let inventory = self.inventory(*disk, region).await?;
+        let inventory = self.inventories.inventory(*disk, region).await?;
         if !inventory.is_whole {
             return Ok(());
         }
@@ -252,7 +271,7 @@ impl Node {
         for (&object, inspection) in faulty.iter() {
             let is_missing =
                 inspection.faults.iter().any(|(_, it)| matches!(it, Fault::Absent | Fault::Unknown));
-            if is_missing && inventory.may_have_freed(object, &*self.gateway).await {
+            if is_missing && inventory.may_have_freed(object, &*self.cx.gateway).await {
                 undecided.push(object);
             }
         }
@@ -282,7 +301,10 @@ impl Node {
                 || inspection.faults.iter().any(|(_, it)| matches!(it, Fault::Behind | Fault::Damaged))
         };
         let partial = faulty.iter().filter(|(_, inspection)| is_partial(inspection));
-        let remains = self.remains(disk, region, partial.map(|(&object, _)| object).collect(), false).await?;
+        let remains = self
+            .inventories
+            .remains(disk, region, partial.map(|(&object, _)| object).collect(), false)
+            .await?;
         faulty.retain(|object, inspection| {
             let suffices =
                 |node| remains.get(object).is_some_and(|remains| remains.sufficient.contains(node));
@@ -312,8 +334,8 @@ impl Node {
         let (mut stalls, mut excused) = (0, 0);
         while !faulty.is_empty() && stalls < stalls_max {
             if request.options.repair {
-                let prompts =
-                    stream::iter(faulty.keys()).map(|&object| self.gateway.objects().prompt_recovery(object));
+                let prompts = stream::iter(faulty.keys())
+                    .map(|&object| self.cx.gateway.objects().prompt_recovery(object));
                 prompts.buffer_unordered(OBJECTS_AT_ONCE).count().await;
             }
             // A home may still be in the slow write for which write-back went round it.
@@ -321,7 +343,7 @@ impl Node {
             if is_last_wait && excused < REPAIR_STALLS_MAX && self.is_any_home_busy(&faulty).await {
                 (stalls, excused) = (stalls - 1, excused + 1);
             }
-            self.rt().sleep(REPAIR_PAUSE).await;
+            self.cx.rt().sleep(REPAIR_PAUSE).await;
             let before = faulty.len();
             let named = faulty.into_iter().map(|(object, inspection)| (object, inspection.version)).collect();
             (faulty, *lost_blocks) = self.find_faulty(&again, named, false, report).await?;
@@ -332,7 +354,7 @@ impl Node {
 
     async fn is_any_home_busy(&self, faulty: &Faulty) -> bool {
         let homes: BTreeSet<_> = faulty.values().flat_map(|it| &it.faults).map(|&(home, _)| home).collect();
-        let probes = stream::iter(homes).map(|home| self.gateway.objects().is_store_busy(home));
+        let probes = stream::iter(homes).map(|home| self.cx.gateway.objects().is_store_busy(home));
         probes.buffer_unordered(OBJECTS_AT_ONCE).any(std::future::ready).await
     }
 }

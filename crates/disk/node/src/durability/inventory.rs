@@ -2,21 +2,22 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::RangeInclusive;
+use std::rc::Rc;
 use std::time::Duration;
 
 use futures::{StreamExt, TryStreamExt, stream};
 use kelpie_epoch::State;
 use kelpie_gateway::Settle;
-use kelpie_holder::{Loss, Needed, Remains};
-use kelpie_inode::{Census, Inode, Meta, Pages, Region, Suspect, Unreadable};
+use kelpie_holder::{Inspection, Loss, Needed, Remains, Unsure};
+use kelpie_inode::{Census, Checkpoint, Inode, Meta, Pages, Region, Suspect, Unreadable};
 use kelpie_node_api::Error;
-use kelpie_types::{Coverage, DiskId, ObjectId, Pin, Position, Slot};
+use kelpie_types::{DiskId, ObjectId, Pin, Position, Slot, codec};
 
-use crate::Node;
+use crate::wiring::context::Context;
 
 pub(crate) const OBJECTS_AT_ONCE: usize = 16;
-const JUDGEMENT_PATIENCE: Duration = Duration::from_secs(5);
-const WRITE_BACK_PATIENCE: Duration = Duration::from_secs(20);
+const JUDGEMENT_TIMEOUT: Duration = Duration::from_secs(5);
+const WRITE_BACK_TIMEOUT: Duration = Duration::from_secs(20);
 
 /// Objects, and the highest version that is needed of each.
 pub(crate) type Named = BTreeMap<ObjectId, Position>;
@@ -95,45 +96,49 @@ async fn pins_on_all(
     Ok(pins)
 }
 
-/// Whether the disk may name [outrun](Node::outrun) objects. A clone whose own log has never gone back may have
+/// Whether the disk may name [outrun](Inventories::outrun) objects. A clone whose own log has never gone back may have
 /// inherited some.
 pub(crate) fn may_be_outrun(meta: &Meta) -> bool {
     meta.branches.may_have_gone_back() || meta.needs_parent()
 }
 
-/// How far a search for [outrun](Node::outrun) objects goes.
+/// How far a search for [outrun](Inventories::outrun) objects goes.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) enum Search {
     /// All of them, on the homes that answer. A check reports the others anyway.
     Check,
     /// All of them, and it fails unless every home is sure.
     Thorough,
-    /// The same for the [likely](Node::likely_outrun) ones, and for what only snapshots need.
+    /// The same for the [likely](Inventories::likely_outrun) ones, and for what only snapshots need.
     Likely,
 }
 
-impl Node {
+/// Reads what disks name, and asks what is left of it.
+pub(crate) struct Inventories {
+    cx: Rc<Context>,
+}
+
+impl Inventories {
+    pub fn new(cx: &Rc<Context>) -> Rc<Self> {
+        Rc::new(Self { cx: cx.clone() })
+    }
+
     /// The objects that a disk names, and the version that it needs of each. For the simulator's judge.
     pub async fn needed_versions(&self, name: &str) -> Result<BTreeMap<ObjectId, Position>, Error> {
-        let disk = DiskId(self.find(name, self.deadline()).await?.id);
+        let disk = DiskId(self.cx.find_disk(name, self.cx.deadline()).await?.id);
         let inventory = self.inventory(disk, &Region::ALL).await?;
         if inventory.is_whole && !inventory.is_behind { Ok(inventory.named) } else { Err(Error::Unavailable) }
     }
 
-    /// What each of this node's copies of an object covers. For the simulator's judge.
-    pub async fn pieces_held(&self, object: ObjectId) -> Vec<Coverage> {
-        self.holder.read(move |there| there.holder.store().pieces(object)).await
-    }
-
     /// See [`kelpie_holder::Auditor::needs_any`]. Deleted snapshots count, for their clones' sake.
-    pub(crate) async fn needs_any(&self, object: ObjectId, writes: &[(u16, Position)]) -> Option<bool> {
+    pub async fn needs_any(&self, object: ObjectId, writes: &[(u16, Position)]) -> Option<bool> {
         // Those are written once, and needed whole until an audit frees them.
         if object.is_staged() || object.slot.is_inode() {
             return Some(true);
         }
         let judge = async {
-            let (meta, as_of) = self.gateway.committed_checkpoint(object.disk).await?;
-            let census = Census { meta: &meta, as_of, pages: &*self.gateway };
+            let (meta, as_of) = self.cx.gateway.committed_checkpoint(object.disk).await?;
+            let census = Census { meta: &meta, as_of, pages: &*self.cx.gateway };
             let Needed { live, snapshots, .. } = needed_of(&census, object, false).await.ok()?;
             let sees_one =
                 |pin: &Pin| writes.iter().any(|&(index, at)| at <= pin.version && pin.blocks.contains(index));
@@ -141,26 +146,27 @@ impl Node {
             let is_needed = live.iter().chain(&snapshots).any(sees_one) || !meta.branches.holds.is_empty();
             (is_needed || !meta.may_lack_holds()).then_some(is_needed)
         };
-        self.rt().timeout(self.peers.timeout(JUDGEMENT_PATIENCE), judge).await.ok()?
+        self.cx.rt().timeout(self.cx.peers.timeout(JUDGEMENT_TIMEOUT), judge).await.ok()?
     }
 
     /// What the disk's inodes name in a region, once write-back has caught up with this moment, or has had its time.
-    pub(crate) async fn inventory(&self, disk: DiskId, region: &Region) -> Result<Inventory, Error> {
+    pub async fn inventory(&self, disk: DiskId, region: &Region) -> Result<Inventory, Error> {
         let (mut unreadable, mut due) = (None, None);
-        let give_up = self.rt().now() + WRITE_BACK_PATIENCE;
+        let give_up = self.cx.rt().now() + WRITE_BACK_TIMEOUT;
         loop {
-            let mut description = self.gateway.describe(disk, Settle::IfPossible, self.deadline()).await?;
+            let mut description =
+                self.cx.gateway.describe(disk, Settle::IfPossible, self.cx.deadline()).await?;
             let (as_of, due) = (description.settled, *due.get_or_insert(description.pending));
             // The root is the checkpoint's, and the one that was rolled back to may be named nowhere.
             let is_behind = as_of < due.max(description.meta.rolled_back);
-            if is_behind && self.rt().now() < give_up {
+            if is_behind && self.cx.rt().now() < give_up {
                 continue;
             }
             let dirty_slots = std::mem::take(&mut description.dirty_slots);
             let has_clones = description.meta.snapshots.iter().any(|snapshot| !snapshot.holds.is_empty());
             let meta = description.stored().without_deleted_snapshots();
             let (named, is_whole) =
-                match (Census { meta: &meta, as_of, pages: &*self.gateway }).named(region).await {
+                match (Census { meta: &meta, as_of, pages: &*self.cx.gateway }).named(region).await {
                     Ok(named) => (named, true),
                     // A newer checkpoint may have freed it, but then it isn't named a second time.
                     Err(page) if unreadable.replace(page.0) != Some(page.0) => continue,
@@ -172,7 +178,7 @@ impl Node {
 
     /// The objects from before a branch in which records that were lost have replaced or freed blocks that the disk
     /// names.
-    pub(crate) async fn outrun(
+    pub async fn outrun(
         &self,
         disk: DiskId,
         region: &Region,
@@ -204,7 +210,7 @@ impl Node {
                 named = self.likely_outrun(disk, named).await;
                 unlikely.retain(|object, _| object.disk == disk && !named.contains_key(object));
             }
-            let census = Census { meta: &meta, as_of, pages: &*self.gateway };
+            let census = Census { meta: &meta, as_of, pages: &*self.cx.gateway };
             let Ok(mut pins) = pins_on_all(&census, named).await else { continue };
             let Ok(of_snapshots) = pins_beyond_live(&census, unlikely).await else { continue };
             pins.extend(of_snapshots);
@@ -213,8 +219,8 @@ impl Node {
             }
             let looks = stream::iter(pins).map(async |(object, pins)| {
                 let is_outrun = match search {
-                    Search::Check => self.gateway.objects().is_outrun(object, &pins).await,
-                    _ => self.gateway.objects().is_surely_outrun(object, &pins).await,
+                    Search::Check => self.cx.gateway.objects().is_outrun(object, &pins).await,
+                    _ => self.cx.gateway.objects().is_surely_outrun(object, &pins).await,
                 };
                 Ok::<_, Error>(is_outrun.ok_or(Error::Unavailable)?.then_some((object, pins)))
             });
@@ -231,17 +237,17 @@ impl Node {
         let (own, mut likely): (Named, Named) =
             named.into_iter().partition(|(object, _)| object.disk == disk);
         for ancestor in BTreeSet::from_iter(likely.keys().map(|object| object.disk)) {
-            let checkpoint = self.gateway.committed_checkpoint(ancestor).await;
+            let checkpoint = self.cx.gateway.committed_checkpoint(ancestor).await;
             if checkpoint.is_some_and(|(meta, _)| meta.deleted_snapshots().next().is_none()) {
                 likely.retain(|object, _| object.disk != ancestor);
             }
         }
-        likely.extend(self.gateway.objects().written_beyond(own).await);
+        likely.extend(self.cx.gateway.objects().written_beyond(own).await);
         likely
     }
 
     /// Those that are [outrun](Self::outrun) once the copies have given each other what they can.
-    pub(crate) async fn outrun_for_good(
+    pub async fn outrun_for_good(
         &self,
         disk: DiskId,
         region: &Region,
@@ -251,7 +257,7 @@ impl Node {
         if outrun.is_empty() {
             return Ok(outrun);
         }
-        let dispute = |object| self.gateway.objects().dispute(object);
+        let dispute = |object| self.cx.gateway.objects().dispute(object);
         stream::iter(outrun).for_each_concurrent(OBJECTS_AT_ONCE, dispute).await;
         self.outrun(disk, region, search).await
     }
@@ -260,7 +266,7 @@ impl Node {
     ///
     /// An object whose older part is lost never becomes whole. It is sound all the same, once the inodes need
     /// only what was written since.
-    pub(crate) async fn remains(
+    pub async fn remains(
         &self,
         disk: DiskId,
         region: &Region,
@@ -273,13 +279,13 @@ impl Node {
         while !objects.is_empty()
             && let inventory @ Inventory { is_whole: true, .. } = self.inventory(disk, region).await?
         {
-            let census = Census { meta: &inventory.meta, as_of: inventory.as_of, pages: &*self.gateway };
-            let view = self.peers.view();
+            let census = Census { meta: &inventory.meta, as_of: inventory.as_of, pages: &*self.cx.gateway };
+            let view = self.cx.peers.view();
             let out = Vec::from_iter(view.members.iter().filter(|it| it.state == State::Out).map(|it| it.id));
             let looks = stream::iter(&objects).map(async |&object| {
                 let is_dirty = inventory.is_behind && inventory.is_dirty(object.slot);
                 let needed = needed_of(&census, object, is_dirty).await.ok()?;
-                Some((object, self.gateway.objects().judge_loss(&needed, &out, counts_gone).await))
+                Some((object, self.cx.gateway.objects().judge_loss(&needed, &out, counts_gone).await))
             });
             found.extend(
                 looks.buffer_unordered(OBJECTS_AT_ONCE).collect::<Vec<_>>().await.into_iter().flatten(),
@@ -291,7 +297,7 @@ impl Node {
 
     /// The same for objects that are [outrun](Self::outrun). A guest's write may rightly free a block during one look,
     /// but the next then doesn't ask for it.
-    pub(crate) async fn remains_of_outrun(
+    pub async fn remains_of_outrun(
         &self,
         disk: DiskId,
         region: &Region,
@@ -309,7 +315,7 @@ impl Node {
     }
 
     /// The disk is live, so something that is missing may have been rightly freed since.
-    pub(crate) async fn drop_unnamed<T>(
+    pub async fn drop_unnamed<T>(
         &self,
         disk: DiskId,
         region: &Region,
@@ -322,5 +328,22 @@ impl Node {
             faulty.retain(|object, _| named.contains_key(object));
         }
         Ok(())
+    }
+
+    /// Such a disk can't be taken over, and so has no inventory.
+    pub async fn lost_snapshot_list(&self, disk: DiskId) -> Option<Inspection> {
+        let mark = self.cx.logs.read_mark(disk.into()).await.ok()?;
+        let Unreadable(list) =
+            codec::decode::<Checkpoint>(&mark.state).ok()?.load(&*self.cx.gateway).await.err()?;
+        let inspection = self
+            .cx
+            .gateway
+            .objects()
+            .inspect([(list, list.birth)].into(), None)
+            .await
+            .faulty
+            .remove(&list)?;
+        matches!(inspection.loss(&self.cx.peers.view()), Loss::Gone | Loss::Unknown(Unsure::Drive))
+            .then_some(inspection)
     }
 }

@@ -12,19 +12,20 @@ use kelpie_peers::{AnyWay, Call, Handling, Kind, policy};
 use kelpie_types::{NodeId, ObjectId, Position};
 use serde::{Deserialize, Serialize};
 
-use crate::Node;
 use crate::durability::check::{FINDINGS_MAX, note};
 use crate::durability::inventory::OBJECTS_AT_ONCE;
+use crate::durability::reclaim::Reclaimer;
+use crate::wiring::context::Context;
 use crate::wiring::holder_thread::HolderThread;
 
 const COPIES_PER_CALL: usize = 512;
 const NODES_AT_ONCE: usize = 64;
-const PATIENCE: Duration = Duration::from_secs(300);
+const SEARCH_TIMEOUT: Duration = Duration::from_secs(300);
 const SILENCE: Duration = Duration::from_secs(2);
 
 /// Has a node go through some more of its copies.
 #[derive(Clone, Serialize, Deserialize)]
-pub(crate) struct FindLeaks {
+struct FindLeaks {
     after: Option<ObjectId>,
     repair: bool,
 }
@@ -35,10 +36,10 @@ impl Call for FindLeaks {
     type Reply = Leaks;
 }
 
-policy!(FindLeaks => AnyWay { timeout: PATIENCE, silence: SILENCE });
+policy!(FindLeaks => AnyWay { timeout: SEARCH_TIMEOUT, silence: SILENCE });
 
 #[derive(Serialize, Deserialize)]
-pub(crate) struct Leaks {
+struct Leaks {
     found: Vec<ObjectId>,
     /// Where to go on from, unless the node has been through all its copies.
     next: Option<ObjectId>,
@@ -46,7 +47,7 @@ pub(crate) struct Leaks {
 
 /// The same, with a reply that also says how many of the copies couldn't be judged.
 #[derive(Clone, Serialize, Deserialize)]
-pub(crate) struct JudgeCopies(FindLeaks);
+struct JudgeCopies(FindLeaks);
 
 impl Call for JudgeCopies {
     const KIND: Kind = Kind::JudgeCopies;
@@ -54,20 +55,33 @@ impl Call for JudgeCopies {
     type Reply = (Leaks, u64);
 }
 
-policy!(JudgeCopies => AnyWay { timeout: PATIENCE, silence: SILENCE });
+policy!(JudgeCopies => AnyWay { timeout: SEARCH_TIMEOUT, silence: SILENCE });
 
-impl Node {
-    pub(crate) async fn audit(&self, objects: Vec<ObjectId>) {
+/// Judges this node's copies, for `kelpie check` and for the holder's audit.
+pub(crate) struct LeakFinder {
+    cx: Rc<Context>,
+    reclaimer: Rc<Reclaimer>,
+}
+
+impl LeakFinder {
+    pub fn new(cx: &Rc<Context>, reclaimer: &Rc<Reclaimer>) -> Rc<Self> {
+        let this = Rc::new(Self { cx: cx.clone(), reclaimer: reclaimer.clone() });
+        cx.peers.serve(&this, Self::find_leaks);
+        cx.peers.serve(&this, Self::judge_copies);
+        this
+    }
+
+    pub async fn audit(&self, objects: Vec<ObjectId>) {
         self.leaks_among(&objects, true).await;
     }
 
-    pub(crate) async fn check_all_for_leaks(&self, repair: bool) -> CheckReport {
-        let view = self.peers.view();
+    pub async fn check_all_for_leaks(&self, repair: bool) -> CheckReport {
+        let view = self.cx.peers.view();
         let up = view.members.iter().filter(|member| member.state == State::Up);
         let searches = stream::iter(up).map(|member| self.search(member, repair));
         let mut searches = searches.buffer_unordered(NODES_AT_ONCE);
         let mut report = CheckReport::default();
-        if repair && self.catalog.mend_links().await.is_err() {
+        if repair && self.cx.catalog.mend_links().await.is_err() {
             note(&mut report, || "the names of renamed disks could not be checked".into());
         }
         while let Some(found) = searches.next().await {
@@ -81,7 +95,7 @@ impl Node {
         let mut unjudged = 0;
         loop {
             let request = FindLeaks { after, repair };
-            let reply = self.peers.call(member.id, JudgeCopies(request)).await;
+            let reply = self.cx.peers.call(member.id, JudgeCopies(request)).await;
             let Ok((Leaks { found, next }, more_unjudged)) = reply else {
                 note(&mut report, || format!("{name} could not be searched for leaks"));
                 return report;
@@ -109,17 +123,13 @@ impl Node {
         }
     }
 
-    pub(crate) async fn find_leaks(self: Rc<Self>, from: NodeId, request: FindLeaks) -> Leaks {
+    async fn find_leaks(self: Rc<Self>, from: NodeId, request: FindLeaks) -> Leaks {
         self.judge_copies(from, JudgeCopies(request)).await.0
     }
 
-    pub(crate) async fn judge_copies(
-        self: Rc<Self>,
-        _: NodeId,
-        JudgeCopies(request): JudgeCopies,
-    ) -> (Leaks, u64) {
+    async fn judge_copies(self: Rc<Self>, _: NodeId, JudgeCopies(request): JudgeCopies) -> (Leaks, u64) {
         let objects =
-            self.holder.read(move |there| there.holder.copies_after(request.after, COPIES_PER_CALL)).await;
+            self.cx.holder.read(move |there| there.holder.copies_after(request.after, COPIES_PER_CALL)).await;
         let (found, unjudged) = self.leaks_among(&objects, request.repair).await;
         (Leaks { found, next: objects.last().copied() }, unjudged)
     }
@@ -130,10 +140,11 @@ impl Node {
         let (mut leaks, mut unjudged) = (Vec::new(), 0);
         let mut rest = objects;
         while let Some(objects) = rest.chunk_by(|a, b| a.disk == b.disk).next() {
-            let losses_accepted = self.peers.view().losses_accepted;
-            let judgement = self.gateway.judge(objects[0].disk, objects).await;
+            let losses_accepted = self.cx.peers.view().losses_accepted;
+            let judgement = self.cx.gateway.judge(objects[0].disk, objects).await;
             // A salvage may have given up the checkpoint that it went by.
-            let Some(judgement) = judgement.filter(|_| self.peers.view().losses_accepted == losses_accepted)
+            let Some(judgement) =
+                judgement.filter(|_| self.cx.peers.view().losses_accepted == losses_accepted)
             else {
                 unjudged += objects.len() as u64;
                 rest = &rest[objects.len()..];
@@ -144,13 +155,13 @@ impl Node {
             }
             rest = &rest[judgement.judged..];
             if let Some(root) = judgement.deleted_root.filter(|_| repair) {
-                self.note_deleted_snapshot(root);
+                self.reclaimer.note_deleted_snapshot(root);
             }
             let objects = objects.to_vec();
             let find = move |there: Rc<HolderThread>| async move {
                 leaks_in(&there.holder, &objects, judgement, repair).await
             };
-            leaks.extend(self.holder.ask(find).await);
+            leaks.extend(self.cx.holder.ask(find).await);
         }
         (leaks, unjudged)
     }
@@ -168,7 +179,7 @@ impl Node {
         if suspects.is_empty() {
             return;
         }
-        let with_later_writes = self.holder.read(move |there| {
+        let with_later_writes = self.cx.holder.read(move |there| {
             suspects.retain(|(object, pins)| {
                 let last =
                     there.holder.store().info(*object).and_then(|it| it.coverage.spans().last().copied());
@@ -177,7 +188,7 @@ impl Node {
             suspects
         });
         let dispute = async |(object, pins): (ObjectId, Vec<_>)| {
-            let objects = self.gateway.objects();
+            let objects = self.cx.gateway.objects();
             // A dispute also hands garbage back, which has it audited. For a block that all have lost, that would never end.
             if objects.is_outrun(object, &pins).await == Some(true)
                 && objects.homes_differ(object, &pins).await

@@ -12,35 +12,46 @@ use std::time::Duration;
 use futures::{StreamExt, stream};
 use kelpie_catalog::{Fate, Listing};
 use kelpie_epoch::View;
-use kelpie_gateway::{NodeServices, Settle};
+use kelpie_gateway::Settle;
 use kelpie_node_api::{DiskSummary, Error, Parent, Refusal};
 use kelpie_peers::{AnyWay, Call, Kind, policy};
 use kelpie_types::{DiskId, NodeId};
 use serde::{Deserialize, Serialize};
 
-use crate::Node;
+use crate::wiring::context::Context;
 
 const NODES_AT_ONCE: usize = 64;
-const PATIENCE: Duration = Duration::from_secs(10);
+const FIND_TIMEOUT: Duration = Duration::from_secs(10);
 const SILENCE: Duration = Duration::from_secs(2);
 /// Only the catalog knew what a clone's parent and snapshot were called.
 const UNKNOWN: &str = "unknown";
 
 /// Asks a node for the disks whose logs it keeps, among the ids that one or another shard has in doubt.
 #[derive(Clone, Serialize, Deserialize)]
-pub(crate) struct FindNameless(Vec<Range<DiskId>>);
+struct FindNameless(Vec<Range<DiskId>>);
 
 impl Call for FindNameless {
     const KIND: Kind = Kind::FindNameless;
     type Reply = Vec<DiskId>;
 }
 
-policy!(FindNameless => AnyWay { timeout: PATIENCE, silence: SILENCE });
+policy!(FindNameless => AnyWay { timeout: FIND_TIMEOUT, silence: SILENCE });
 
-impl Node {
+/// Finds the disks that the catalog and the logs disagree about.
+pub(crate) struct Nameless {
+    cx: Rc<Context>,
+}
+
+impl Nameless {
+    pub fn new(cx: &Rc<Context>) -> Rc<Self> {
+        let this = Rc::new(Self { cx: cx.clone() });
+        cx.peers.serve(&this, Self::find_nameless);
+        this
+    }
+
     /// Says whether it is sure to have left none out.
-    pub(crate) async fn list_nameless_disks(&self, view: &View) -> bool {
-        let Ok(ids) = self.catalog.ids_in_doubt(self.deadline()).await else { return false };
+    pub async fn list_all(&self, view: &View) -> bool {
+        let Ok(ids) = self.cx.catalog.ids_in_doubt(self.cx.deadline()).await else { return false };
         if ids.is_empty() {
             return true;
         }
@@ -54,7 +65,7 @@ impl Node {
 
     /// The disks among `ids` whose logs some node keeps, and whether every member has answered.
     async fn find_logs(&self, view: &View, ids: Vec<Range<DiskId>>) -> (BTreeSet<DiskId>, bool) {
-        let ask = |node| self.peers.call(node, FindNameless(ids.clone()));
+        let ask = |node| self.cx.peers.call(node, FindNameless(ids.clone()));
         let replies =
             stream::iter(&view.members).map(|member| ask(member.id)).buffer_unordered(NODES_AT_ONCE);
         let replies: Vec<_> = replies.collect().await;
@@ -63,8 +74,8 @@ impl Node {
     }
 
     /// Whether every member says that it lacks the disk's log.
-    pub(crate) async fn is_log_gone(&self, disk: DiskId) -> bool {
-        let view = self.peers.view();
+    pub async fn is_log_gone(&self, disk: DiskId) -> bool {
+        let view = self.cx.peers.view();
         let follows_a_loss = view.losses.is_grave() || view.losses.dismissed;
         if !follows_a_loss {
             return false;
@@ -76,13 +87,14 @@ impl Node {
                 return false;
             }
         }
-        self.peers.view().number == view.number
+        self.cx.peers.view().number == view.number
     }
 
     /// With no log to say who has a hold on the disk, the catalog is searched for its clones.
-    pub(crate) async fn delete_without_log(&self, name: &str, disk: DiskId) -> Result<(), Error> {
+    pub async fn delete_without_log(&self, name: &str, disk: DiskId) -> Result<(), Error> {
         // An earlier try of this command may be why the log is gone.
-        if self.catalog.fate(disk, self.deadline()).await.map_err(|_| Error::Unavailable)? == Fate::Dead {
+        if self.cx.catalog.fate(disk, self.cx.deadline()).await.map_err(|_| Error::Unavailable)? == Fate::Dead
+        {
             return Err(Refusal::NoSuchDisk.into());
         }
         let clones = self.find_clones(disk).await.ok_or(Error::Unavailable)?;
@@ -91,25 +103,25 @@ impl Node {
             return Err(Refusal::Unsafe { why }.into());
         }
         tracing::warn!(disk = name, "deleting a disk whose log no node has");
-        self.catalog.bury(disk, None, self.deadline()).await.map_err(|_| Error::Unknown)
+        self.cx.catalog.bury(disk, None, self.cx.deadline()).await.map_err(|_| Error::Unknown)
     }
 
-    pub(crate) async fn find_nameless(self: Rc<Self>, _: NodeId, request: FindNameless) -> Vec<DiskId> {
-        let mut disks = self.keeper.read(|keeper| keeper.disks()).await;
+    async fn find_nameless(self: Rc<Self>, _: NodeId, request: FindNameless) -> Vec<DiskId> {
+        let mut disks = self.cx.keeper.read(|keeper| keeper.disks()).await;
         disks.retain(|&disk| request.0.iter().any(|ids| kelpie_catalog::is_among(disk, ids)));
         disks
     }
 
-    pub(crate) async fn relist(&self, disk: DiskId) -> Result<(), Error> {
+    pub async fn relist(&self, disk: DiskId) -> Result<(), Error> {
         // A deleted one gets no name, but it needs an entry, or nobody would look after its log.
-        let meta = self.gateway.describe_log(disk, Settle::No, self.deadline()).await?.meta;
+        let meta = self.cx.gateway.describe_log(disk, Settle::No, self.cx.deadline()).await?.meta;
         let parent = |parent: DiskId| Parent { id: parent.0, disk: UNKNOWN.into(), snapshot: UNKNOWN.into() };
         let summary = DiskSummary {
             name: String::new(),
             id: disk.0,
             size: meta.size,
             parent: meta.parent.map(parent),
-            created: self.rt().unix_time(),
+            created: self.cx.rt().unix_time(),
             reserved_at: meta.reserved_at(),
             ..DiskSummary::default()
         };
@@ -119,7 +131,7 @@ impl Node {
             reserved_at: meta.reserved_at(),
             ..Listing::default()
         };
-        let relisted = self.catalog.relist(summary, listing, self.deadline()).await;
+        let relisted = self.cx.catalog.relist(summary, listing, self.cx.deadline()).await;
         relisted.map_err(|_| Error::Unavailable)?;
         if !meta.deleted {
             tracing::warn!(
@@ -128,5 +140,11 @@ impl Node {
             );
         }
         Ok(())
+    }
+
+    /// See [`kelpie_gateway::NodeServices::find_clones`].
+    pub async fn find_clones(&self, parent: DiskId) -> Option<Vec<DiskSummary>> {
+        self.list_all(&self.cx.peers.view()).await.then_some(())?;
+        self.cx.catalog.clones(parent, self.cx.deadline()).await.ok()
     }
 }

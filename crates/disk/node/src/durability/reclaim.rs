@@ -13,7 +13,7 @@ use kelpie_gateway::Gateway;
 use kelpie_inode::{Child, Directory, Family, Meta, Page, Pages, Proof, Snapshot, Unreadable, free_unread};
 use kelpie_types::{DiskId, ObjectId, Position};
 
-use crate::Node;
+use crate::wiring::context::Context;
 
 /// A step is a page read or an object freed.
 const STEPS_PER_SECOND: u64 = 500;
@@ -22,8 +22,9 @@ const FREES_AT_ONCE: usize = 128;
 /// Any more wait for the audit's next round.
 const QUEUED_MAX: usize = 1024;
 
-#[derive(Default)]
+/// The disks that are due for a pass.
 pub(crate) struct Reclaimer {
+    cx: Rc<Context>,
     due: RefCell<VecDeque<DiskId>>,
     added: Signal,
 }
@@ -35,23 +36,27 @@ struct Paced<'a> {
     view: Rc<kelpie_epoch::View>,
 }
 
-impl Node {
+impl Reclaimer {
+    pub fn new(cx: &Rc<Context>) -> Rc<Self> {
+        Rc::new(Self { cx: cx.clone(), due: RefCell::default(), added: Signal::default() })
+    }
+
     /// The audit has come to the root of a deleted snapshot.
-    pub(crate) fn note_deleted_snapshot(&self, root: ObjectId) {
-        let is_mine = self.peers.view().holders(root.partition()).first() == Some(&self.peers.me());
-        let mut due = self.reclaimer.due.borrow_mut();
+    pub fn note_deleted_snapshot(&self, root: ObjectId) {
+        let is_mine = self.cx.peers.view().holders(root.partition()).first() == Some(&self.cx.peers.me());
+        let mut due = self.due.borrow_mut();
         if is_mine && due.len() < QUEUED_MAX && !due.contains(&root.disk) {
             due.push_back(root.disk);
-            self.reclaimer.added.notify();
+            self.added.notify();
         }
     }
 
-    pub(crate) async fn reclaim(self: Rc<Self>) {
-        let pacer = Pacer::new(self.rt().clone(), Duration::ZERO);
+    pub async fn reclaim(self: Rc<Self>) {
+        let pacer = Pacer::new(self.cx.rt().clone(), Duration::ZERO);
         loop {
-            let disk = self.reclaimer.added.until(|| self.reclaimer.due.borrow_mut().pop_front()).await;
-            let family = Paced { gateway: &self.gateway, pacer: &pacer, view: self.peers.view() };
-            if free_unread(disk, &family, self.rt().bounds().pins).await.is_none() {
+            let disk = self.added.until(|| self.due.borrow_mut().pop_front()).await;
+            let family = Paced { gateway: &self.cx.gateway, pacer: &pacer, view: self.cx.peers.view() };
+            if free_unread(disk, &family, self.cx.rt().bounds().pins).await.is_none() {
                 tracing::debug!(%disk, "can't tell yet what the clones of its deleted snapshots read");
             }
         }

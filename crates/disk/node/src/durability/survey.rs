@@ -4,37 +4,39 @@
 //! list once all is well again. If it may have cost every copy of something, the surveyor first has
 //! each disk's inodes compared with the copies, and until then health isn't ok.
 
+use std::cell::RefCell;
 use std::collections::BTreeSet;
 use std::rc::Rc;
 use std::time::Duration;
 
 use futures::{StreamExt, stream};
 use kelpie_epoch::{State, View};
-use kelpie_holder::{Inspection, Loss, Unsure};
-use kelpie_inode::{Action, Checkpoint, Region, Unreadable};
+use kelpie_holder::{Loss, Unsure};
+use kelpie_inode::{Action, Region};
 use kelpie_membership::Request;
 use kelpie_node_api::{Advice, Error, Health, Refusal};
 use kelpie_peers::{Call, Handling, Kind, WhileAlive};
-use kelpie_types::{DiskId, LogId, NodeId, codec};
+use kelpie_types::{DiskId, LogId, NodeId};
 use serde::{Deserialize, Serialize};
 
-use crate::Node;
-use crate::durability::inventory::{Inventory, Search, may_be_outrun};
-use crate::health::status::{Look, list_some};
+use crate::durability::inventory::{Inventories, Inventory, Search, may_be_outrun};
+use crate::durability::nameless::Nameless;
+use crate::health::status::{Look, StatusCollector, list_some};
+use crate::wiring::context::Context;
 
 const INTERVAL: Duration = Duration::from_secs(2);
 /// Disks that were found harmed are looked at again this often, for the operator may have seen to them.
 const HARMED_INTERVAL: Duration = Duration::from_secs(10);
 const DISKS_PER_NODE: usize = 2;
 const DISKS_AT_ONCE_MAX: usize = 256;
-const PATIENCE: Duration = Duration::from_secs(600);
+const SURVEY_TIMEOUT: Duration = Duration::from_secs(600);
 const DOUBLINGS_MAX: u32 = 8;
 const SILENCE: Duration = Duration::from_secs(2);
 const NAMES_MAX: usize = 1000;
 
 /// Has a node look over one disk.
 #[derive(Serialize, Deserialize)]
-pub(crate) struct Survey(DiskId);
+struct Survey(DiskId);
 
 impl Call for Survey {
     const KIND: Kind = Kind::Survey;
@@ -44,7 +46,7 @@ impl Call for Survey {
 
 /// In rising order, so that a disk's verdict is the greatest of its regions'.
 #[derive(Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub(crate) enum Verdict {
+enum Verdict {
     /// Everything in it has a copy.
     Sound,
     /// Nothing was found to be lost, but not all of it could be looked over.
@@ -61,16 +63,46 @@ struct Findings {
     sound: BTreeSet<u64>,
     /// One list of the disks has been gone through, and none of them was harmed or deleted.
     all_sound: bool,
-    /// How many passes have given up on some disk. Each doubles the patience, so that a disk of any size gets through.
+    /// How many passes have given up on some disk. Each doubles the timeout, so that a disk of any size gets through.
     timeouts: u32,
 }
 
-impl Node {
-    pub(crate) async fn account_for_losses(self: Rc<Self>) {
-        let (mut views, mut findings) = (self.peers.views(), Findings::default());
+/// Leads the survey if the epoch picks this node, and looks over disks for whichever does.
+pub(crate) struct Surveyor {
+    cx: Rc<Context>,
+    nameless: Rc<Nameless>,
+    status: Rc<StatusCollector>,
+    inventories: Rc<Inventories>,
+    /// If this node is the surveyor, the disks that it last found wanting.
+    harmed_disks: RefCell<Vec<String>>,
+    /// And those of which it couldn't tell.
+    unsurveyed_disks: RefCell<Vec<String>>,
+}
+
+impl Surveyor {
+    pub fn new(
+        cx: &Rc<Context>,
+        nameless: &Rc<Nameless>,
+        status: &Rc<StatusCollector>,
+        inventories: &Rc<Inventories>,
+    ) -> Rc<Self> {
+        let this = Rc::new(Self {
+            cx: cx.clone(),
+            nameless: nameless.clone(),
+            status: status.clone(),
+            inventories: inventories.clone(),
+            harmed_disks: RefCell::default(),
+            unsurveyed_disks: RefCell::default(),
+        });
+        cx.peers.serve(&this, Self::survey);
+        this
+    }
+
+    pub async fn account_for_losses(self: Rc<Self>) {
+        let (mut views, mut findings) = (self.cx.peers.views(), Findings::default());
         loop {
             let view = views.borrow_and_update().clone();
-            let is_due = view.surveyor() == Some(self.peers.me()) && !view.losses.is_empty();
+            let is_due = view.surveyor() == Some(self.cx.peers.me()) && !view.losses.is_empty();
             if !is_due || findings.serial != view.losses.serial {
                 findings = Findings { serial: view.losses.serial, ..Findings::default() };
                 self.harmed_disks.take();
@@ -79,33 +111,15 @@ impl Node {
             if is_due && view.members.iter().all(|member| member.state != State::Down) {
                 self.try_to_clear(&view, &mut findings).await;
                 let is_harmed = !self.harmed_disks.borrow().is_empty();
-                self.rt().sleep(if is_harmed { HARMED_INTERVAL } else { INTERVAL }).await;
+                self.cx.rt().sleep(if is_harmed { HARMED_INTERVAL } else { INTERVAL }).await;
             } else if views.changed().await.is_err() {
                 return;
             }
         }
     }
 
-    /// Whether the holder has found more copies ruined than the epoch's losses account for.
-    pub(crate) fn is_unreported(&self, ruined_copies: u64) -> bool {
-        ruined_copies > self.ruined_copies_reported.get()
-    }
-
-    /// A copy that is dropped as ruined leaves no trace, so the same on three hosts would go unnoticed.
-    pub(crate) async fn report_damage(self: Rc<Self>) {
-        loop {
-            self.rt().sleep(INTERVAL).await;
-            let ruined = self.holder.read(|there| there.holder.ruined_copies()).await;
-            let request = Request::ReportDamage { node: self.peers.me() };
-            if self.is_unreported(ruined) && self.membership.request(request).await.is_ok() {
-                self.ruined_copies_reported.set(ruined);
-                self.damage_reported_by.set(self.peers.view().number);
-            }
-        }
-    }
-
     async fn try_to_clear(&self, view: &View, findings: &mut Findings) {
-        let Look { status, logs_out_of_service, .. } = self.look_without_losses(view).await;
+        let Look { status, logs_out_of_service, .. } = self.status.look_without_losses(view).await;
         tracing::debug!(problems = ?status.problems, all_sound = findings.all_sound, "accounting for losses");
         if view.losses.is_grave() && !findings.all_sound {
             // Lost data can itself keep health from being ok, so this waits only for the copying. Nor does it wait for
@@ -118,26 +132,22 @@ impl Node {
         }
         // Having a copy isn't enough, or the next loss would count as the first and take that copy.
         if status.health == Health::Ok && (findings.all_sound || !view.losses.is_grave()) {
-            let _ = self.membership.request(Request::ClearLosses { serial: findings.serial }).await;
+            let _ = self.cx.membership.request(Request::ClearLosses { serial: findings.serial }).await;
         }
     }
 
     /// Deals out to all nodes the disks that aren't yet known to be sound, but for those whose log or shard is `skipped`.
     async fn survey_all(&self, view: &View, skipped: &BTreeSet<LogId>, findings: &mut Findings) {
         let all_listed = skipped.is_empty()
-            && self.list_nameless_disks(view).await & self.catalog.mend_links().await.is_ok();
-        let Ok(mut disks) = self.catalog.list_without(skipped, self.deadline()).await else { return };
+            && self.nameless.list_all(view).await & self.cx.catalog.mend_links().await.is_ok();
+        let Ok(mut disks) = self.cx.catalog.list_without(skipped, self.cx.deadline()).await else { return };
         disks.retain(|disk| !findings.sound.contains(&disk.id) && !skipped.contains(&DiskId(disk.id).into()));
         let nodes: Vec<_> = view.members.iter().filter(|member| member.state == State::Up).collect();
-        let (patience, began) = (PATIENCE * (1 << findings.timeouts.min(DOUBLINGS_MAX)), self.rt().now());
+        let (timeout, began) =
+            (SURVEY_TIMEOUT * (1 << findings.timeouts.min(DOUBLINGS_MAX)), self.cx.rt().now());
         let calls = disks.into_iter().zip(nodes.iter().cycle()).map(async |(disk, node)| {
             let survey = Survey(DiskId(disk.id));
-            (
-                disk,
-                self.peers
-                    .call(node.id, survey.with(WhileAlive { timeout: patience, silence: SILENCE }))
-                    .await,
-            )
+            (disk, self.cx.peers.call(node.id, survey.with(WhileAlive { timeout, silence: SILENCE })).await)
         });
         let at_once = (nodes.len() * DISKS_PER_NODE).min(DISKS_AT_ONCE_MAX);
         let mut replies = stream::iter(calls).buffer_unordered(at_once);
@@ -152,7 +162,7 @@ impl Node {
                 Ok(Verdict::Deleted) => {}
             }
         }
-        findings.timeouts += u32::from(!unsurveyed.is_empty() && self.rt().now() - began >= patience);
+        findings.timeouts += u32::from(!unsurveyed.is_empty() && self.cx.rt().now() - began >= timeout);
         harmed.truncate(NAMES_MAX);
         findings.all_sound = all_sound;
         self.harmed_disks.replace(harmed);
@@ -160,7 +170,7 @@ impl Node {
     }
 
     /// What the survey waits for, if this node is the surveyor.
-    pub(crate) fn survey_problem(&self, view: &View) -> Option<String> {
+    pub fn survey_problem(&self, view: &View) -> Option<String> {
         let names = list_some(self.unsurveyed_disks.borrow().iter()).filter(|_| view.losses.is_grave())?;
         Some(format!(
             "these disks can't be looked over yet, since their write-back is behind, or a node or a drive \
@@ -169,30 +179,19 @@ impl Node {
         ))
     }
 
-    pub(crate) async fn survey(self: Rc<Self>, _: NodeId, Survey(disk): Survey) -> Verdict {
+    async fn survey(self: Rc<Self>, _: NodeId, Survey(disk): Survey) -> Verdict {
         match self.judge_disk(disk).await {
             Ok(verdict) => verdict,
             Err(Error::Refused(Refusal::NoSuchDisk)) => {
                 // If this fails, the disk is on the next list again.
-                let _ = self.catalog.unlist(disk, self.deadline()).await;
+                let _ = self.cx.catalog.unlist(disk, self.cx.deadline()).await;
                 Verdict::Deleted
             }
             Err(Error::Refused(Refusal::Stopped { .. })) => Verdict::Harmed,
-            Err(_) if self.logs.is_nowhere(disk.into()).await => Verdict::Harmed,
-            Err(_) if Box::pin(self.lost_snapshot_list(disk)).await.is_some() => Verdict::Harmed,
+            Err(_) if self.cx.logs.is_nowhere(disk.into()).await => Verdict::Harmed,
+            Err(_) if Box::pin(self.inventories.lost_snapshot_list(disk)).await.is_some() => Verdict::Harmed,
             Err(_) => Verdict::Unfinished,
         }
-    }
-
-    /// Such a disk can't be taken over, and so has no inventory.
-    pub(crate) async fn lost_snapshot_list(&self, disk: DiskId) -> Option<Inspection> {
-        let mark = self.logs.read_mark(disk.into()).await.ok()?;
-        let Unreadable(list) =
-            codec::decode::<Checkpoint>(&mark.state).ok()?.load(&*self.gateway).await.err()?;
-        let inspection =
-            self.gateway.objects().inspect([(list, list.birth)].into(), None).await.faulty.remove(&list)?;
-        matches!(inspection.loss(&self.peers.view()), Loss::Gone | Loss::Unknown(Unsure::Drive))
-            .then_some(inspection)
     }
 
     /// It goes a region at a time. A walk starts again whenever a checkpoint frees a page that it was about to read,
@@ -200,12 +199,12 @@ impl Node {
     async fn judge_disk(&self, disk: DiskId) -> Result<Verdict, Error> {
         let (mut verdict, mut next) = (Verdict::Sound, Some(Region::FIRST));
         while let Some(region) = next {
-            let inventory = self.inventory(disk, &region).await?;
+            let inventory = self.inventories.inventory(disk, &region).await?;
             let meta = &inventory.meta;
             next = region.next(meta.snapshots.iter().map(|it| it.size).fold(meta.size, u64::max));
             // Each region would wait for write-back again, and without that no page is freed.
             if inventory.is_behind && next.is_some() {
-                let inventory = self.inventory(disk, &Region::ALL).await?;
+                let inventory = self.inventories.inventory(disk, &Region::ALL).await?;
                 return self.judge_region(disk, &Region::ALL, inventory).await;
             }
             verdict = verdict.max(self.judge_region(disk, &region, inventory).await?);
@@ -220,12 +219,14 @@ impl Node {
         inventory: Inventory,
     ) -> Result<Verdict, Error> {
         let Inventory { meta, has_clones, named, is_whole, is_behind, .. } = inventory;
-        let mut missing = self.gateway.objects().missing(named, &[]).await;
-        self.drop_unnamed(disk, region, &mut missing).await?;
-        let remains = self.remains(disk, region, missing.keys().copied().collect(), false).await?;
+        let mut missing = self.cx.gateway.objects().missing(named, &[]).await;
+        self.inventories.drop_unnamed(disk, region, &mut missing).await?;
+        let remains =
+            self.inventories.remains(disk, region, missing.keys().copied().collect(), false).await?;
         missing.retain(|object, _| remains.get(object).is_none_or(|remains| remains.sufficient.is_empty()));
         let pages = missing.iter().filter(|(object, _)| object.slot.is_inode()).map(|(&it, &at)| (it, at));
-        let (pages, view) = (self.gateway.objects().inspect(pages.collect(), None).await, self.peers.view());
+        let (pages, view) =
+            (self.cx.gateway.objects().inspect(pages.collect(), None).await, self.cx.peers.view());
         let loss_of = |object| {
             let of_page = || pages.faulty.get(object).map(|inspection| inspection.loss(&view));
             remains.get(object).map(|remains| remains.loss).or_else(of_page)
@@ -233,7 +234,7 @@ impl Node {
         // Writes then go to new objects, which can be whole.
         let needs_freeze = |object| loss_of(object) != Some(Loss::Unknown(Unsure::Tail));
         if missing.keys().any(|it| !it.slot.is_inode() && meta.is_writable(*it) && needs_freeze(it)) {
-            self.gateway.act(disk, 0, 0, Action::Freeze, self.deadline()).await?;
+            self.cx.gateway.act(disk, 0, 0, Action::Freeze, self.cx.deadline()).await?;
         }
         // What only a drive that is out of service could have is at least out of reach.
         if missing.keys().any(|it| matches!(loss_of(it), Some(Loss::Gone | Loss::Unknown(Unsure::Drive)))) {
@@ -242,14 +243,18 @@ impl Node {
         // Every power cut makes a branch, and is followed by a survey.
         let is_thorough = meta.branches.was_salvaged || view.losses.found;
         let search = if is_thorough { Search::Thorough } else { Search::Likely };
-        if may_be_outrun(&meta) && !self.outrun_for_good(disk, region, search).await?.is_empty() {
+        if may_be_outrun(&meta) && !self.inventories.outrun_for_good(disk, region, search).await?.is_empty() {
             // Its clones may share the loss, and only a thorough survey looks into what they have of a live snapshot.
-            let losses = &self.peers.view().losses;
+            let losses = &self.cx.peers.view().losses;
             if has_clones && losses.is_grave() && !losses.found {
-                let _ = self.membership.request(Request::ReportLoss).await;
+                let _ = self.cx.membership.request(Request::ReportLoss).await;
             }
             return Ok(Verdict::Harmed);
         }
         Ok(if is_whole && !is_behind && missing.is_empty() { Verdict::Sound } else { Verdict::Unfinished })
+    }
+
+    pub fn harmed_disks(&self) -> Vec<String> {
+        self.harmed_disks.borrow().clone()
     }
 }

@@ -14,7 +14,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use kelpie_env::{ALIGNMENT, FileError, Folder, Instant};
 
-use crate::Node;
+use crate::wiring::context::Context;
 
 pub(crate) const PROBE_FILE: &str = "drive-probe";
 /// A write that takes this long has stalled. It is also the time between looks.
@@ -29,23 +29,33 @@ const LOOKS_PER_PROBE: u64 = 6;
 /// Health may count the copies in an emptied folder for this long. No write is answered meanwhile.
 const NAMES_INTERVAL: Duration = Duration::from_secs(1);
 
-#[derive(Default)]
+/// Judges whether this node's drive is fit.
 pub(crate) struct DriveWatch {
+    cx: Rc<Context>,
     probing_since: Rc<Cell<Option<Instant>>>,
     /// The last look, if it was the first to find a stall.
     doubted_at: Cell<Option<Instant>>,
     /// Has a permit if the keeper's files are to be reread and mended now.
-    pub read_failed: tokio::sync::Notify,
+    read_failed: tokio::sync::Notify,
 }
 
 async fn write_probe(folder: &dyn Folder) -> Result<(), FileError> {
     folder.open(PROBE_FILE).await?.write_synced(0, vec![Bytes::from_static(&[0; ALIGNMENT])]).await
 }
 
-impl Node {
-    pub(crate) async fn watch_drive(self: Rc<Self>) {
-        let rt = self.rt();
-        let probing_since = &self.drive_watch.probing_since;
+impl DriveWatch {
+    pub fn new(cx: &Rc<Context>) -> Rc<Self> {
+        Rc::new(Self {
+            cx: cx.clone(),
+            probing_since: Rc::default(),
+            doubted_at: Cell::default(),
+            read_failed: tokio::sync::Notify::default(),
+        })
+    }
+
+    pub async fn watch_drive(self: Rc<Self>) {
+        let rt = self.cx.rt();
+        let probing_since = &self.probing_since;
         let (mut stalled_looks, mut check_time) = (0_u32, Duration::ZERO);
         for look in 1_u64.. {
             let has_stalled = stalled_looks >= STALLED_LOOKS;
@@ -64,32 +74,33 @@ impl Node {
                 awaits_proof || is_probe_late || (stall >= STALL && self.is_drive_at_fault().await);
             check_time = rt.now() - looked_at;
             stalled_looks = if is_stalled { stalled_looks + 1 } else { 0 };
-            self.drive_watch.doubted_at.set((stalled_looks == 1).then(|| rt.now()));
+            self.doubted_at.set((stalled_looks == 1).then(|| rt.now()));
             match (has_stalled, stalled_looks >= STALLED_LOOKS) {
                 (false, true) => tracing::warn!("the drive has stalled; asking to be marked down"),
                 (true, false) => {
                     tracing::info!("the drive answers again");
-                    self.holder.read(|there| there.forget_stall()).await;
+                    self.cx.holder.read(|there| there.forget_stall()).await;
                 }
                 _ => {}
             }
-            self.membership.set_fit(stalled_looks < STALLED_LOOKS && has_usable_drive);
+            self.cx.membership.set_fit(stalled_looks < STALLED_LOOKS && has_usable_drive);
         }
     }
 
     /// For how long the oldest write has been under way, and whether any drive is usable.
     async fn look_at_drive(&self) -> (Duration, bool) {
-        let probing_since = self.drive_watch.probing_since.get();
-        let probe_stall = probing_since.map_or(Duration::ZERO, |since| self.rt().now() - since);
+        let probing_since = self.probing_since.get();
+        let probe_stall = probing_since.map_or(Duration::ZERO, |since| self.cx.rt().now() - since);
         // Both files, because gateways send no write-back to a node that has left an append unanswered.
         let (store_stall, has_usable_drive) = self
+            .cx
             .holder
             .read(|there| (there.holder.store().stall(), there.holder.store().has_usable_drive()))
             .await;
         let (log_stall, is_cleaner_stuck) =
-            self.keeper.ask(async |there| (there.wal.stall(), there.wal.is_cleaner_stuck())).await;
+            self.cx.keeper.ask(async |there| (there.wal.stall(), there.wal.is_cleaner_stuck())).await;
         if is_cleaner_stuck {
-            self.drive_watch.read_failed.notify_one();
+            self.read_failed.notify_one();
         }
         (log_stall.max(store_stall).max(probe_stall), has_usable_drive)
     }
@@ -100,13 +111,13 @@ impl Node {
     }
 
     async fn is_operation_held(&self) -> bool {
-        let began = self.rt().now();
+        let began = self.cx.rt().now();
         for _ in 0..HOLD_CHECKS {
-            self.rt().sleep(HOLD_CHECK_INTERVAL).await;
-            let waited = self.rt().now() - began;
-            let of_stores = self.holder.read(|there| there.holder.store().oldest_operation()).await;
-            let of_logs = self.keeper.ask(async |there| there.folder.oldest_operation()).await;
-            if of_stores.max(of_logs).max(self.folder.oldest_operation()) < waited {
+            self.cx.rt().sleep(HOLD_CHECK_INTERVAL).await;
+            let waited = self.cx.rt().now() - began;
+            let of_stores = self.cx.holder.read(|there| there.holder.store().oldest_operation()).await;
+            let of_logs = self.cx.keeper.ask(async |there| there.folder.oldest_operation()).await;
+            if of_stores.max(of_logs).max(self.cx.folder.oldest_operation()) < waited {
                 return false;
             }
         }
@@ -114,31 +125,36 @@ impl Node {
     }
 
     /// Whether the next look will have this node marked down, unless a write that is under way ends first.
-    pub(crate) async fn is_drive_stalling(&self) -> bool {
-        let Some(doubted_at) = self.drive_watch.doubted_at.get() else { return false };
-        let since_then = self.rt().now() - doubted_at;
+    pub async fn is_drive_stalling(&self) -> bool {
+        let Some(doubted_at) = self.doubted_at.get() else { return false };
+        let since_then = self.cx.rt().now() - doubted_at;
         self.look_at_drive().await.0 >= since_then
     }
 
     /// Halts the node if its folder is emptied. The next start then finds what is really there.
-    pub(crate) async fn watch_names(self: Rc<Self>) {
+    pub async fn watch_names(self: Rc<Self>) {
         loop {
-            self.rt().sleep(NAMES_INTERVAL).await;
-            if let Err(error) = self.folder.check_names().await {
-                self.rt().halt(&format!("the data folder can't be used: {error}")).await
+            self.cx.rt().sleep(NAMES_INTERVAL).await;
+            if let Err(error) = self.cx.folder.check_names().await {
+                self.cx.rt().halt(&format!("the data folder can't be used: {error}")).await
             }
         }
     }
 
     fn probe_drive(&self, since: Rc<Cell<Option<Instant>>>) {
-        since.set(Some(self.rt().now()));
-        let folder = self.folder.clone();
-        self.rt().spawn(async move {
+        since.set(Some(self.cx.rt().now()));
+        let folder = self.cx.folder.clone();
+        self.cx.rt().spawn(async move {
             // A refusal is no stall, and the keeper and the store deal with their own.
             if let Err(error) = write_probe(&*folder).await {
                 tracing::debug!(%error, "the drive refused a probe");
             }
             since.set(None);
         });
+    }
+
+    /// Returns when the keeper's files are to be reread and mended ahead of their time.
+    pub async fn until_reread_due(&self) {
+        self.read_failed.notified().await
     }
 }

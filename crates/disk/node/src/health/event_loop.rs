@@ -1,12 +1,14 @@
 //! Measuring how long the event loops that serve guests are held up, which delays every request whatever it waits for.
 
+use std::cell::RefCell;
 use std::collections::VecDeque;
 use std::rc::Rc;
 use std::time::Duration;
 
 use kelpie_env::Instant;
+use kelpie_node_api::Histogram;
 
-use crate::Node;
+use crate::wiring::context::Context;
 
 /// Each look wakes an idle node, so they are only samples: a shorter hold-up may fall between two.
 const LOOK_EVERY: Duration = Duration::from_millis(50);
@@ -18,7 +20,7 @@ const PERIOD: Duration = Duration::from_secs(1);
 
 /// Tells a node that is short of CPU from one that was held up once.
 #[derive(Default)]
-pub(crate) struct LastingDelay {
+struct LastingDelay {
     /// Of the latest periods.
     means: VecDeque<Duration>,
     period_began: Instant,
@@ -36,27 +38,41 @@ impl LastingDelay {
         }
     }
 
-    pub fn get(&self) -> Duration {
+    fn get(&self) -> Duration {
         self.means.iter().copied().min().filter(|_| self.means.len() == PERIODS).unwrap_or_default()
     }
 }
 
-impl Node {
-    /// Returns once the keeper's thread and every shard's have had a turn.
-    pub async fn ping_threads(&self) {
-        futures::join!(self.keeper.read(|_| ()), self.shards.each(|_| ()));
+/// The delays that have been measured.
+pub(crate) struct EventLoopWatch {
+    cx: Rc<Context>,
+    delays: RefCell<Histogram>,
+    lasting_delay: RefCell<LastingDelay>,
+}
+
+impl EventLoopWatch {
+    pub fn new(cx: &Rc<Context>) -> Rc<Self> {
+        Rc::new(Self { cx: cx.clone(), delays: RefCell::default(), lasting_delay: RefCell::default() })
     }
 
-    /// Records by how much a timer runs late, and then the slowest busy shard. It is left to the caller to start, since
-    /// in the simulator work takes no time.
-    pub async fn watch_event_loop(self: Rc<Self>) {
+    /// Records by how much a timer runs late, and then the slowest busy shard.
+    pub async fn watch(&self) {
         loop {
-            let due = self.rt().now() + LOOK_EVERY;
-            self.rt().sleep_until(due).await;
-            self.shards.ping_busy().await;
-            let delay = self.rt().now() - (due + TIMER_RESOLUTION);
-            self.event_loop_delays.borrow_mut().record(delay.as_micros() as u64);
-            self.lasting_delay.borrow_mut().record(delay, self.rt().now());
+            let due = self.cx.rt().now() + LOOK_EVERY;
+            self.cx.rt().sleep_until(due).await;
+            self.cx.shards.ping_busy().await;
+            let delay = self.cx.rt().now() - (due + TIMER_RESOLUTION);
+            self.delays.borrow_mut().record(delay.as_micros() as u64);
+            self.lasting_delay.borrow_mut().record(delay, self.cx.rt().now());
         }
+    }
+
+    pub fn delays(&self) -> Histogram {
+        self.delays.borrow().clone()
+    }
+
+    /// How late the loops have been running for some seconds.
+    pub fn lasting_delay(&self) -> Duration {
+        self.lasting_delay.borrow().get()
     }
 }

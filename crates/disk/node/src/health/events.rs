@@ -3,7 +3,7 @@
 //! Each node notes how every epoch differs from the last that it saw. The voters also keep their notes in a file, and
 //! a question puts theirs together, since any of them may have been away. Nothing is decided by any of it.
 
-use std::cell::Cell;
+use std::cell::{Cell, RefCell};
 use std::collections::{BTreeMap, VecDeque};
 use std::rc::Rc;
 
@@ -16,8 +16,8 @@ use kelpie_types::{NodeId, codec};
 use serde::{Deserialize, Serialize};
 use tokio::sync::{Mutex, Notify};
 
-use crate::Node;
 use crate::health::loads::REPLY_TIMEOUT;
+use crate::wiring::context::Context;
 
 const FILE: &str = "events";
 /// A rolling restart of 600 nodes makes about 3,000.
@@ -26,21 +26,15 @@ const EVENTS_MAX: usize = 4096;
 const SAVE_DELAY: std::time::Duration = std::time::Duration::from_secs(5);
 
 /// Oldest first.
-pub(crate) type Sightings = VecDeque<Sighting>;
+type Sightings = VecDeque<Sighting>;
 
 #[derive(Clone, Serialize, Deserialize)]
-pub(crate) struct Sighting {
+struct Sighting {
     /// It happened after the first of these epochs, and no later than the second.
     epochs: (u64, u64),
     time: u64,
     kind: EventKind,
     node: Option<String>,
-}
-
-#[derive(Default)]
-pub(crate) struct EventsFile {
-    is_behind: Cell<bool>,
-    turn: Mutex<()>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -49,7 +43,7 @@ enum Stored {
 }
 
 #[derive(Clone, Serialize, Deserialize)]
-pub(crate) struct ListEvents;
+struct ListEvents;
 
 impl Call for ListEvents {
     const KIND: Kind = Kind::ListEvents;
@@ -58,22 +52,41 @@ impl Call for ListEvents {
 
 policy!(ListEvents => Once(REPLY_TIMEOUT));
 
-impl Node {
-    pub(crate) async fn record_events(self: Rc<Self>) {
-        let (mut views, is_unsaved) = (self.peers.views(), Notify::new());
+/// The events that this node has seen, and their file.
+pub(crate) struct EventLog {
+    cx: Rc<Context>,
+    sightings: RefCell<Sightings>,
+    is_file_behind: Cell<bool>,
+    saving: Mutex<()>,
+}
+
+impl EventLog {
+    pub fn new(cx: &Rc<Context>) -> Rc<Self> {
+        let this = Rc::new(Self {
+            cx: cx.clone(),
+            sightings: RefCell::default(),
+            is_file_behind: Cell::default(),
+            saving: Mutex::default(),
+        });
+        cx.peers.serve(&this, Self::list_events);
+        this
+    }
+
+    pub async fn record_events(self: Rc<Self>) {
+        let (mut views, is_unsaved) = (self.cx.peers.views(), Notify::new());
         let mut old = views.borrow_and_update().clone();
-        if let Ok(Some(bytes)) = small_file::load(&*self.folder, FILE).await
+        if let Ok(Some(bytes)) = small_file::load(&*self.cx.folder, FILE).await
             && let Ok(Stored::First(sightings)) = codec::decode(&bytes)
         {
             self.sightings.replace(sightings);
         }
         let watch = async {
             while views.changed().await.is_ok() {
-                let (new, time) = (views.borrow_and_update().clone(), self.rt().unix_time());
+                let (new, time) = (views.borrow_and_update().clone(), self.cx.rt().unix_time());
                 let mut sightings = self.sightings.borrow_mut();
                 for (kind, node) in changes(&old, &new) {
                     sightings.push_back(Sighting { epochs: (old.number, new.number), time, kind, node });
-                    self.events_file.is_behind.set(true);
+                    self.is_file_behind.set(true);
                     is_unsaved.notify_one();
                 }
                 let excess = sightings.len().saturating_sub(EVENTS_MAX);
@@ -84,7 +97,7 @@ impl Node {
         let save = async {
             loop {
                 is_unsaved.notified().await;
-                self.rt().sleep(SAVE_DELAY).await;
+                self.cx.rt().sleep(SAVE_DELAY).await;
                 self.save_events().await;
             }
         };
@@ -92,28 +105,28 @@ impl Node {
     }
 
     async fn save_events(&self) {
-        let _turn = self.events_file.turn.lock().await;
-        if self.events_file.is_behind.take() && self.peers.view().voters.contains(&self.peers.me()) {
+        let _turn = self.saving.lock().await;
+        if self.is_file_behind.take() && self.cx.peers.view().voters.contains(&self.cx.peers.me()) {
             let bytes = codec::encode(&Stored::First(self.sightings.borrow().clone()));
-            if let Err(error) = small_file::save(&*self.folder, FILE, &bytes).await {
-                self.events_file.is_behind.set(true);
+            if let Err(error) = small_file::save(&*self.cx.folder, FILE, &bytes).await {
+                self.is_file_behind.set(true);
                 tracing::debug!(%error, "can't save the history of events");
             }
         }
     }
 
     /// For a node that is stopping, which a hung drive mustn't prevent.
-    pub(crate) async fn save_last_events(&self) {
-        let _ = self.rt().timeout(SAVE_DELAY, self.save_events()).await;
+    pub async fn save_last(&self) {
+        let _ = self.cx.rt().timeout(SAVE_DELAY, self.save_events()).await;
     }
 
-    pub(crate) async fn list_events(self: Rc<Self>, _: NodeId, _: ListEvents) -> Sightings {
+    async fn list_events(self: Rc<Self>, _: NodeId, _: ListEvents) -> Sightings {
         self.sightings.borrow().clone()
     }
 
-    pub(crate) async fn gather_events(&self) -> Events {
-        let view = self.peers.view();
-        let replies = join_all(view.voters.iter().map(|&it| self.peers.call(it, ListEvents))).await;
+    pub async fn gather(&self) -> Events {
+        let view = self.cx.peers.view();
+        let replies = join_all(view.voters.iter().map(|&it| self.cx.peers.call(it, ListEvents))).await;
         let silent = view.voters.iter().zip(&replies).filter(|(_, reply)| reply.is_err());
         let silent_voters = silent.map(|(&voter, _)| view.name_of(voter)).collect();
         let sightings = replies.into_iter().flatten().flatten().chain(self.sightings.borrow().clone());

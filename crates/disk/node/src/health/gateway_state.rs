@@ -7,8 +7,8 @@ use kelpie_node_api::{DiskLoad, NodeMetrics};
 use kelpie_peers::Sent;
 use kelpie_types::{LogId, NodeId};
 
-use crate::Node;
 use crate::health::report::{BUSIEST, STOPPED_MAX};
+use crate::wiring::shards::Shards;
 
 /// It also covers the node's own calls and the catalog's logs, which share the first shard's thread.
 #[derive(Default)]
@@ -22,6 +22,15 @@ pub(crate) struct GatewayState {
 }
 
 impl GatewayState {
+    /// Also adds the gateway's part to `metrics`.
+    pub async fn gather(shards: &Shards, metrics: &mut NodeMetrics) -> Self {
+        shards.common().measure(metrics);
+        let (mut state, so_far) = (Self::default(), std::mem::take(metrics));
+        (state, *metrics) =
+            shards.fold((state, so_far), |(state, metrics), shard| state.add(metrics, shard)).await;
+        state
+    }
+
     fn add(&mut self, metrics: &mut NodeMetrics, shard: &Gateway) {
         let (peers, logs) = (shard.peers(), shard.logs());
         shard.measure(metrics);
@@ -38,16 +47,5 @@ impl GatewayState {
         self.busiest.extend(shard.busiest(BUSIEST));
         self.busiest.sort_by_key(|load| Reverse(load.iops));
         self.busiest.truncate(BUSIEST);
-    }
-}
-
-impl Node {
-    /// Also adds the gateway's part to `metrics`.
-    pub(crate) async fn gateway_state(&self, metrics: &mut NodeMetrics) -> GatewayState {
-        self.shards.common().measure(metrics);
-        let (mut state, so_far) = (GatewayState::default(), std::mem::take(metrics));
-        (state, *metrics) =
-            self.shards.fold((state, so_far), |(state, metrics), shard| state.add(metrics, shard)).await;
-        state
     }
 }

@@ -1,12 +1,13 @@
 //! What a node says of itself, and what it makes of all that the nodes say.
 
-pub(crate) mod drive_timing;
+mod drive_timing;
 pub(crate) mod drive_watch;
 pub(crate) mod event_loop;
 pub(crate) mod events;
-pub(crate) mod gateway_state;
+mod gateway_state;
 pub(crate) mod loads;
 pub(crate) mod report;
-pub(crate) mod speed;
+pub(crate) mod reports;
+mod speed;
 pub(crate) mod status;
 pub(crate) mod usage;

@@ -1,23 +1,27 @@
-//! What one node says of itself, to the others and in its metrics, and asking for that.
+//! What one node says of itself, to the others and in its metrics.
 
+use std::cell::RefCell;
 use std::rc::Rc;
 use std::time::Duration;
 
-use futures::future::join_all;
-use kelpie_epoch::{Member, State, View};
+use kelpie_epoch::{Member, State};
 use kelpie_holder::{HolderReport, ScrubReport};
 use kelpie_log::KeeperReport;
 use kelpie_node_api::{Advice, DiskLoad, DriveStatus, NodeMetrics, ScrubProgress, Traffic};
-use kelpie_peers::{Call, Kind, Repeated};
+use kelpie_peers::{Call, Kind};
 use kelpie_types::{LogId, NodeId};
 use serde::{Deserialize, Serialize};
 
-use crate::Node;
+use crate::durability::damage::DamageReporter;
+use crate::durability::survey::Surveyor;
+use crate::health::drive_watch::DriveWatch;
+use crate::health::event_loop::EventLoopWatch;
+use crate::health::gateway_state::GatewayState;
+use crate::health::speed::Speed;
+use crate::health::status::host_warnings;
+use crate::wiring::context::Context;
 use crate::wiring::holder_thread::{HolderState, HolderThread};
 
-const PATIENCE: Duration = Duration::from_millis(1500);
-/// What is left of a status's two seconds for asking again which logs the silent nodes have stranded.
-pub(crate) const SECOND_PATIENCE: Duration = Duration::from_millis(400);
 /// How many of the busiest disks are named.
 pub(crate) const BUSIEST: usize = 10;
 /// How many stopped logs are named, by one node and by a status.
@@ -28,7 +32,7 @@ const FIGURE_MAX: u64 = 1 << 53;
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Report {
     /// Nodes to count as down, whatever the epoch says: it may be unable to change.
-    absent: Vec<NodeId>,
+    pub(super) absent: Vec<NodeId>,
 }
 
 impl Call for Report {
@@ -73,7 +77,7 @@ pub(crate) struct NodeReport {
 
 impl NodeReport {
     /// Whether the figures that are summed over all nodes, or multiplied, are such as a node could have.
-    fn is_plausible(&self) -> bool {
+    pub(super) fn is_plausible(&self) -> bool {
         let times = [self.write_time, self.event_loop_delay].map(|time| time.as_secs());
         let bytes = [self.holder.used_bytes, self.recovery_speed.unwrap_or(0)];
         times.into_iter().chain(bytes).all(|figure| figure <= FIGURE_MAX)
@@ -85,61 +89,92 @@ pub(crate) fn scrub_progress(report: ScrubReport) -> ScrubProgress {
     ScrubProgress { percent_done, round_seconds, period_seconds, last_finished }
 }
 
-impl Node {
-    pub(crate) async fn report(self: Rc<Self>, _: NodeId, request: Report) -> NodeReport {
-        let is_drive_stalling = self.is_drive_stalling().await;
-        let holder = self.holder.read(HolderThread::state).await;
-        let (reread_failed, has_rot) = self.keeper.read(|it| (it.reread_failed(), it.has_rot())).await;
+/// Puts this node's report and metrics together from the other parts.
+pub(crate) struct Reporter {
+    cx: Rc<Context>,
+    drive_watch: Rc<DriveWatch>,
+    event_loop: Rc<EventLoopWatch>,
+    damage: Rc<DamageReporter>,
+    surveyor: Rc<Surveyor>,
+    /// Of what recovery brings in.
+    recovery_speed: RefCell<Speed>,
+}
+
+impl Reporter {
+    pub fn new(
+        cx: &Rc<Context>,
+        drive_watch: &Rc<DriveWatch>,
+        event_loop: &Rc<EventLoopWatch>,
+        damage: &Rc<DamageReporter>,
+        surveyor: &Rc<Surveyor>,
+    ) -> Rc<Self> {
+        let this = Rc::new(Self {
+            cx: cx.clone(),
+            drive_watch: drive_watch.clone(),
+            event_loop: event_loop.clone(),
+            damage: damage.clone(),
+            surveyor: surveyor.clone(),
+            recovery_speed: RefCell::default(),
+        });
+        cx.peers.serve(&this, Self::report);
+        this
+    }
+
+    async fn report(self: Rc<Self>, _: NodeId, request: Report) -> NodeReport {
+        let is_drive_stalling = self.drive_watch.is_drive_stalling().await;
+        let holder = self.cx.holder.read(HolderThread::state).await;
+        let (reread_failed, has_rot) = self.cx.keeper.read(|it| (it.reread_failed(), it.has_rot())).await;
         let mut metrics = NodeMetrics::default();
-        let gateway = self.gateway_state(&mut metrics).await;
+        let gateway = GatewayState::gather(&self.cx.shards, &mut metrics).await;
         let keeper = self.keeper_report(request.absent, gateway.lacking_pointers).await;
-        let (view, relayed, mut problems) = (self.peers.view(), gateway.relayed, self.membership.problems());
+        let (view, relayed, mut problems) =
+            (self.cx.peers.view(), gateway.relayed, self.cx.membership.problems());
         // A neighbour that answers by a relay is alive. Any other may be about to be marked down.
-        for suspect in self.membership.suspects().into_iter().filter(|node| !relayed.contains(node)) {
-            self.peers.miss(suspect);
-            let (me, suspect) = (view.name_of(self.peers.me()), view.name_of(suspect));
+        for suspect in self.cx.membership.suspects().into_iter().filter(|node| !relayed.contains(node)) {
+            self.cx.peers.miss(suspect);
+            let (me, suspect) = (view.name_of(self.cx.peers.me()), view.name_of(suspect));
             problems.push(format!("{me} gets no answer from {suspect}"));
         }
         if is_drive_stalling {
-            let me = view.name_of(self.peers.me());
+            let me = view.name_of(self.cx.peers.me());
             problems.push(format!("{me} has a write overdue on its drive, and may soon be marked down"));
         }
         if reread_failed {
             problems.push(format!(
                 "{} can't read its logs' files back; {}",
-                view.name_of(self.peers.me()),
+                view.name_of(self.cx.peers.me()),
                 Advice::ReplaceDataDrive
             ));
         } else if has_rot {
             problems.push(format!(
                 "{} is mending damage in its logs' files; {}",
-                view.name_of(self.peers.me()),
+                view.name_of(self.cx.peers.me()),
                 Advice::RestartAlone
             ));
         }
-        problems.extend(self.survey_problem(&view));
+        problems.extend(self.surveyor.survey_problem(&view));
         NodeReport {
             epoch: holder.epoch,
             holder: holder.report,
             drives: holder.drives,
             keeper,
-            shards: self.catalog.served(),
-            is_attested: self.membership.is_attested(),
-            may_be_attested: self.membership.may_be_attested(),
+            shards: self.cx.catalog.served(),
+            is_attested: self.cx.membership.is_attested(),
+            may_be_attested: self.cx.membership.may_be_attested(),
             stopped: gateway.stopped,
             problems,
-            warnings: self.host_warnings(),
+            warnings: host_warnings(&self.cx),
             relayed,
-            heard: self.membership.heard(),
-            suspects: self.membership.suspects(),
-            harmed_disks: self.harmed_disks.borrow().clone(),
+            heard: self.cx.membership.heard(),
+            suspects: self.cx.membership.suspects(),
+            harmed_disks: self.surveyor.harmed_disks(),
             // A report that speaks for an earlier epoch mustn't pass with the others' from before they compared.
-            has_unreported_damage: self.is_unreported(holder.ruined_copies)
-                || holder.epoch < self.damage_reported_by.get(),
+            has_unreported_damage: self.damage.is_unreported(holder.ruined_copies)
+                || holder.epoch < self.damage.epoch_of_last_report(),
             writes_lack_space: gateway.lacks_space,
-            drive: self.folder.location(),
+            drive: self.cx.folder.location(),
             write_time: holder.write_time,
-            event_loop_delay: self.lasting_delay.borrow().get(),
+            event_loop_delay: self.event_loop.lasting_delay(),
             recovery_speed: self.recovery_speed.borrow().bytes_per_second(),
             attached_disks: metrics.attached_disks,
             traffic: metrics.traffic,
@@ -149,53 +184,21 @@ impl Node {
 
     /// Only its writer knows when a log's homes lack their pointers.
     async fn keeper_report(&self, absent: Vec<NodeId>, lacking_pointers: u64) -> KeeperReport {
-        let mut report = self.keeper.read(move |keeper| keeper.report(&absent)).await;
+        let mut report = self.cx.keeper.read(move |keeper| keeper.report(&absent)).await;
         report.unsettled += lacking_pointers;
         report
     }
 
-    pub(crate) async fn ask_for_report(&self, node: NodeId, absent: Vec<NodeId>) -> Option<NodeReport> {
-        let is_expected = absent.is_empty() && self.peers.view().is_up(node);
-        let patience = if is_expected { PATIENCE } else { SECOND_PATIENCE };
-        self.peers
-            .call(node, Report { absent }.with(Repeated(patience)))
-            .await
-            .ok()
-            .filter(NodeReport::is_plausible)
-    }
-
-    /// For a question that has no need to end within a status's two seconds.
-    pub(crate) async fn await_report(&self, node: NodeId, absent: Vec<NodeId>) -> Option<NodeReport> {
-        self.peers
-            .call(node, Report { absent }.with(Repeated(2 * PATIENCE)))
-            .await
-            .ok()
-            .filter(NodeReport::is_plausible)
-    }
-
-    /// One entry for each member, in order.
-    pub(crate) async fn reports(
-        &self,
-        view: &View,
-        ask: impl Fn(&Member) -> bool,
-        absent: &[NodeId],
-    ) -> Vec<Option<NodeReport>> {
-        let report = async |member: &Member| {
-            if ask(member) { self.ask_for_report(member.id, absent.to_vec()).await } else { None }
-        };
-        join_all(view.members.iter().map(report)).await
-    }
-
-    pub(crate) async fn own_metrics(&self) -> NodeMetrics {
-        let HolderState { report: holder, sent, drives, .. } = self.holder.read(HolderThread::state).await;
+    pub async fn metrics(&self) -> NodeMetrics {
+        let HolderState { report: holder, sent, drives, .. } = self.cx.holder.read(HolderThread::state).await;
         let mut metrics = NodeMetrics::default();
-        let gateway = self.gateway_state(&mut metrics).await;
-        let sent = sent + self.keeper.ask(async |there| there.peers.sent()).await + gateway.sent;
+        let gateway = GatewayState::gather(&self.cx.shards, &mut metrics).await;
+        let sent = sent + self.cx.keeper.ask(async |there| there.peers.sent()).await + gateway.sent;
         let keeper = self.keeper_report(Vec::new(), gateway.lacking_pointers).await;
-        let view = self.peers.view();
+        let view = self.cx.peers.view();
         // One that hears nobody suspects nobody, since the fault may be its own. It is all that is left of three hosts, too.
-        let (suspects, is_alone) = (self.membership.suspects(), self.membership.heard().is_empty());
-        let is_missed = |id| id != self.peers.me() && (is_alone || suspects.contains(&id));
+        let (suspects, is_alone) = (self.cx.membership.suspects(), self.cx.membership.heard().is_empty());
+        let is_missed = |id| id != self.cx.peers.me() && (is_alone || suspects.contains(&id));
         let state_of =
             |it: &Member| if it.state == State::Up && is_missed(it.id) { State::Down } else { it.state };
         let count = |state| view.members.iter().filter(|member| state_of(member) == state).count() as u64;
@@ -224,13 +227,19 @@ impl Node {
             relayed_calls: sent.relayed_calls,
             peer_calls: sent.calls_by_name(),
             bounds_reached: self
+                .cx
                 .rt()
                 .bounds_reached()
                 .iter()
                 .map(|(bound, &count)| (bound.to_string(), count))
                 .collect(),
-            event_loop_delays: self.event_loop_delays.borrow().clone(),
+            event_loop_delays: self.event_loop.delays(),
             ..metrics
         }
+    }
+
+    /// Takes the count of all that recovery has brought in.
+    pub fn note_recovered(&self, bytes: u64) {
+        self.recovery_speed.borrow_mut().sample(self.cx.rt().now(), bytes);
     }
 }

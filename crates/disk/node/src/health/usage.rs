@@ -18,7 +18,7 @@ use kelpie_peers::{Call, Handling, Kind, Peers, WhileAlive, policy};
 use kelpie_types::{Branch, DiskId, LogId, NodeId, Position};
 use serde::{Deserialize, Serialize};
 
-use crate::Node;
+use crate::wiring::context::Context;
 
 pub(crate) const QUICK_WAIT: Duration = Duration::from_millis(500);
 const LONG_WAIT: Duration = Duration::from_secs(10);
@@ -33,7 +33,7 @@ const CALLS_AT_ONCE_MAX: usize = 256;
 const TRIES: usize = 3;
 
 #[derive(Clone, Copy, Serialize, Deserialize)]
-pub(crate) struct Measurement {
+struct Measurement {
     usage: DiskUsage,
     checkpoint: (Branch, Position),
 }
@@ -41,7 +41,7 @@ pub(crate) struct Measurement {
 /// Each disk comes with its last measurement, which stands if it has made no checkpoint since, and its relatives can't
 /// have left it anything.
 #[derive(Clone, Serialize, Deserialize)]
-pub(crate) struct MeasureDisks {
+struct MeasureDisks {
     disks: Vec<(DiskId, Option<Measurement>)>,
     is_exact: bool,
 }
@@ -60,7 +60,7 @@ impl Call for MeasureDisks {
 policy!(MeasureDisks => WhileAlive { timeout: MEASURE_TIMEOUT, silence: SILENCE_TIMEOUT });
 
 #[derive(Default)]
-pub(crate) struct UsageCache {
+struct UsageCache {
     entries: RefCell<BTreeMap<DiskId, Entry>>,
     round_ended: Signal,
 }
@@ -133,23 +133,36 @@ impl UsageCache {
     }
 }
 
-impl Node {
-    pub(crate) async fn list_with_usage(&self, filter: &DiskFilter) -> Result<Vec<DiskSummary>, Error> {
+/// Has disks measured, and keeps the figures.
+pub(crate) struct UsageMeter {
+    cx: Rc<Context>,
+    cache: Rc<UsageCache>,
+}
+
+impl UsageMeter {
+    pub fn new(cx: &Rc<Context>) -> Rc<Self> {
+        let this = Rc::new(Self { cx: cx.clone(), cache: Rc::default() });
+        cx.peers.serve(&this, Self::measure_disks);
+        this
+    }
+
+    pub async fn list_with_usage(&self, filter: &DiskFilter) -> Result<Vec<DiskSummary>, Error> {
         filter.check()?;
-        let mut disks = self.catalog.select(filter, self.deadline()).await.map_err(|_| Error::Unavailable)?;
+        let mut disks =
+            self.cx.catalog.select(filter, self.cx.deadline()).await.map_err(|_| Error::Unavailable)?;
         let (wait, is_exact) = match filter.usage {
             UsageMode::Skip => return Ok(disks),
             UsageMode::Quick => (QUICK_WAIT, false),
             UsageMode::Wait => (LONG_WAIT, false),
             UsageMode::Exact => (LONG_WAIT, true),
         };
-        let (cache, ids) = (&self.usage, disks.iter().map(|disk| DiskId(disk.id)).collect());
-        let due = cache.claim(&ids, is_exact, &self.peers);
+        let (cache, ids) = (&self.cache, disks.iter().map(|disk| DiskId(disk.id)).collect());
+        let due = cache.claim(&ids, is_exact, &self.cx.peers);
         if !due.is_empty() {
-            self.rt().spawn(cache.clone().measure(self.peers.clone(), due, is_exact));
+            self.cx.rt().spawn(cache.clone().measure(self.cx.peers.clone(), due, is_exact));
         }
         let all_measured = cache.round_ended.until(|| (!cache.is_measuring_any(&ids)).then_some(()));
-        let _ = self.rt().timeout(wait, all_measured).await;
+        let _ = self.cx.rt().timeout(wait, all_measured).await;
         let entries = cache.entries.borrow();
         for disk in &mut disks {
             disk.usage = entries.get(&DiskId(disk.id)).and_then(|entry| Some(entry.last?.usage));
@@ -157,11 +170,7 @@ impl Node {
         Ok(disks)
     }
 
-    pub(crate) async fn measure_disks(
-        self: Rc<Self>,
-        _: NodeId,
-        request: MeasureDisks,
-    ) -> Vec<Option<Measurement>> {
+    async fn measure_disks(self: Rc<Self>, _: NodeId, request: MeasureDisks) -> Vec<Option<Measurement>> {
         let sampling = if request.is_exact { Sampling::NONE } else { Sampling::USUAL };
         let each = stream::iter(request.disks).map(|(disk, last)| self.measure_disk(disk, last, sampling));
         each.buffered(DISKS_AT_ONCE).collect().await
@@ -174,18 +183,18 @@ impl Node {
         sampling: Sampling,
     ) -> Option<Measurement> {
         for _ in 0..TRIES {
-            let (meta, through) = self.gateway.committed_checkpoint(disk).await?;
+            let (meta, through) = self.cx.gateway.committed_checkpoint(disk).await?;
             let checkpoint = (meta.branch(), through);
             // This keeper may be behind the one that was asked last.
             let still_stands =
                 |last: &Measurement| last.checkpoint.0 == checkpoint.0 && last.checkpoint.1 >= through;
             if let Some(mut last) = last.filter(still_stands)
-                && !may_have_orphans(&meta, &*self.gateway).await?
+                && !may_have_orphans(&meta, &*self.cx.gateway).await?
             {
-                last.usage.measured = self.rt().unix_time();
+                last.usage.measured = self.cx.rt().unix_time();
                 return Some(last);
             }
-            if let Some(usage) = self.gateway.usage(&meta, sampling).await {
+            if let Some(usage) = self.cx.gateway.usage(&meta, sampling).await {
                 return Some(Measurement { usage, checkpoint });
             }
         }

@@ -88,20 +88,20 @@ impl Service for HolderThread {
 impl Auditor for HolderThread {
     fn audit(&self, objects: Vec<ObjectId>) -> Local<'_, ()> {
         let node = self.node.get().expect("it is told of the node before it runs");
-        Box::pin(node.ask(async move |node| node.audit(objects).await))
+        Box::pin(node.ask(async move |node| node.parts.leaks.audit(objects).await))
     }
 
     fn needs_any(&self, object: ObjectId, writes: Vec<(u16, Position)>) -> Local<'_, Option<bool>> {
         let node = self.node.get().expect("it is told of the node before it runs");
-        Box::pin(node.ask(async move |node| node.needs_any(object, &writes).await))
+        Box::pin(node.ask(async move |node| node.parts.inventories.needs_any(object, &writes).await))
     }
 
     fn salvaged_at(&self, disk: DiskId, losses_accepted: u64) -> Local<'_, Option<Position>> {
         let node = self.node.get().expect("it is told of the node before it runs");
         Box::pin(node.ask(async move |node| {
             // In this order, so that a salvage which ends between the two is seen by the second.
-            (!node.logs.may_need_salvage(disk.into(), losses_accepted).await).then_some(())?;
-            let salvages = node.logs.salvages(disk.into()).await.ok()?;
+            (!node.cx.logs.may_need_salvage(disk.into(), losses_accepted).await).then_some(())?;
+            let salvages = node.cx.logs.salvages(disk.into()).await.ok()?;
             Some(salvages.last().map_or(Position::ZERO, |salvage| salvage.intact_through()))
         }))
     }

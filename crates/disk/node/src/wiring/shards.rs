@@ -31,6 +31,7 @@ pub(crate) struct Shards {
     first: Rc<Gateway>,
     routes: Arc<Routes>,
     are_limits_lifted: Cell<bool>,
+    are_stopping: Cell<bool>,
 }
 
 struct Routes {
@@ -104,7 +105,9 @@ impl Shards {
         let (to_start, wanted) = mpsc::unbounded_channel();
         let routes = Arc::new(Routes { common, by_shard, to_start });
         routes.clone().connect(0, first.clone(), mailboxes.remove(&0).expect("there is a shard"));
-        (Self { first, routes, are_limits_lifted: Cell::new(false) }, Unstarted { mailboxes, wanted })
+        let shards =
+            Self { first, routes, are_limits_lifted: Cell::new(false), are_stopping: Cell::new(false) };
+        (shards, Unstarted { mailboxes, wanted })
     }
 
     pub fn common(&self) -> &Common {
@@ -184,7 +187,12 @@ impl Shards {
         self.others().for_each(|route| route.gateway.post(|gateway| gateway.lift_limits()));
     }
 
+    pub fn are_stopping(&self) -> bool {
+        self.are_stopping.get()
+    }
+
     pub async fn shut_down(&self) {
+        self.are_stopping.set(true);
         self.on_each(async |gateway: Rc<Gateway>| gateway.shut_down().await).await;
     }
 }
@@ -201,27 +209,28 @@ impl Route {
     }
 }
 
-impl Node {
+impl Unstarted {
     /// To be spawned once the node's [`Peers`] serves all its kinds, and has met its siblings.
-    pub(crate) async fn start_shards(
-        self: Rc<Self>,
-        Unstarted { mut mailboxes, mut wanted }: Unstarted,
+    pub async fn start_on_demand(
+        self,
+        node: Rc<Node>,
         threads: Rc<dyn Threads>,
         peers: ThreadPeers,
         permits: Permits,
     ) {
+        let (Self { mut mailboxes, mut wanted }, cx) = (self, &node.cx);
         while let Some(shard) = wanted.recv().await {
             let start = Start {
                 shard,
-                routes: self.shards.routes.clone(),
+                routes: cx.shards.routes.clone(),
                 mailboxes: mailboxes.remove(&shard).expect("a shard is started once"),
-                node: Remote::new(self.rt(), self.clone()),
+                node: Remote::new(cx.rt(), node.clone()),
                 peers: peers.clone(),
-                siblings: [self.peers.siblings(), vec![self.peers.introduce(Role::Node)]].concat(),
-                life: self.logs.life(),
+                siblings: [cx.peers.siblings(), vec![cx.peers.introduce(Role::Node)]].concat(),
+                life: cx.logs.life(),
                 permits: permits.clone(),
-                are_limits_lifted: self.shards.are_limits_lifted.get(),
-                is_stopping: self.stopping.get(),
+                are_limits_lifted: cx.shards.are_limits_lifted.get(),
+                is_stopping: cx.is_stopping(),
             };
             threads.spawn(Role::Gateway(shard as u8), Box::new(|thread| Box::pin(start.run(thread))));
         }
@@ -254,18 +263,15 @@ impl Start {
 
 impl NodeServices for Node {
     fn find_clones(&self, parent: DiskId) -> Local<'_, Option<Vec<DiskSummary>>> {
-        Box::pin(async move {
-            self.list_nameless_disks(&self.peers.view()).await.then_some(())?;
-            self.catalog.clones(parent, self.deadline()).await.ok()
-        })
+        Box::pin(self.parts.nameless.find_clones(parent))
     }
 
     fn listed_clones(&self, parent: DiskId) -> Local<'_, Option<Vec<DiskSummary>>> {
-        Box::pin(self.catalog.listed_clones(parent))
+        Box::pin(self.cx.catalog.listed_clones(parent))
     }
 
     fn has_qemu(&self, export: ReservedExport) -> Local<'_, bool> {
-        Box::pin(async move { self.sockets.listeners().is_ok_and(|it| it.has_qemu(&export.name())) })
+        Box::pin(async move { self.parts.sockets.listeners().is_ok_and(|it| it.has_qemu(&export.name())) })
     }
 }
 

@@ -4,9 +4,10 @@
 //! only the node's listeners remember it. Its export names the snapshot by its place in its disk's log, and so never
 //! leads to a later one of the same name. It is good only while a socket of this node serves it.
 
-pub(crate) mod tickets;
+mod tickets;
 
-use std::collections::BTreeSet;
+use std::cell::RefCell;
+use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
 use std::sync::Arc;
 
@@ -18,9 +19,15 @@ use kelpie_node_api::{
 use kelpie_peers::{Call, Handling, Kind};
 use kelpie_types::{DiskId, NodeId};
 use serde::{Deserialize, Serialize};
+use tokio::sync::Mutex;
 
-use crate::Node;
-use crate::access::sockets::SOCKETS_MAX;
+use crate::access::grants::Grants;
+use crate::access::machines::Machines;
+use crate::access::socket_grants::SocketGrants;
+use crate::access::sockets::{SOCKETS_MAX, Sockets};
+use crate::access::urls::Urls;
+use crate::durability::nameless::Nameless;
+use crate::wiring::context::Context;
 
 #[derive(Clone, Serialize, Deserialize)]
 pub(crate) enum ChangeSnapshotSockets {
@@ -52,8 +59,45 @@ fn bad_socket(why: String) -> Error {
     Refusal::BadSocket { why }.into()
 }
 
-impl Node {
-    pub(crate) async fn change_snapshot_sockets(
+/// Opens and closes the sockets of snapshots.
+pub(crate) struct SnapshotSockets {
+    cx: Rc<Context>,
+    nameless: Rc<Nameless>,
+    grants: Rc<Grants>,
+    urls: Rc<Urls>,
+    sockets: Rc<Sockets>,
+    socket_grants: Rc<SocketGrants>,
+    machines: Rc<Machines>,
+    /// For each ticket's disk, held from judging a command to carrying it out.
+    locks: RefCell<BTreeMap<Option<u64>, Rc<Mutex<()>>>>,
+}
+
+impl SnapshotSockets {
+    pub fn new(
+        cx: &Rc<Context>,
+        nameless: &Rc<Nameless>,
+        grants: &Rc<Grants>,
+        urls: &Rc<Urls>,
+        sockets: &Rc<Sockets>,
+        socket_grants: &Rc<SocketGrants>,
+        machines: &Rc<Machines>,
+    ) -> Rc<Self> {
+        let this = Rc::new(Self {
+            cx: cx.clone(),
+            nameless: nameless.clone(),
+            grants: grants.clone(),
+            urls: urls.clone(),
+            sockets: sockets.clone(),
+            socket_grants: socket_grants.clone(),
+            machines: machines.clone(),
+            locks: RefCell::default(),
+        });
+        cx.peers.serve(&this, Self::change_own_snapshot_sockets);
+        cx.peers.serve(&this, Self::change_sockets_by_ticket);
+        this
+    }
+
+    pub async fn change(
         &self,
         name: &str,
         command: ReservationCommand,
@@ -89,13 +133,13 @@ impl Node {
             )
             .await?;
         if let Some(export) = &export {
-            self.declare_machine(&node, export, machine).await?;
+            self.machines.declare(&node, export, machine).await?;
         }
         let nodes = vec![ReservedNode { node, socket: Some(socket), is_ended: false, relay_fault: None }];
         Ok(export.map(|export| Grant { export, reservation: ReservationInfo { owner: None, outage, nodes } }))
     }
 
-    pub(crate) async fn change_own_snapshot_sockets(
+    async fn change_own_snapshot_sockets(
         self: Rc<Self>,
         _: NodeId,
         change: ChangeSnapshotSockets,
@@ -103,7 +147,7 @@ impl Node {
         self.change_sockets_for(None, change).await
     }
 
-    pub(crate) async fn change_sockets_for(
+    async fn change_sockets_for(
         &self,
         asker: Option<Grantee>,
         change: ChangeSnapshotSockets,
@@ -123,12 +167,12 @@ impl Node {
                 return Ok(None);
             }
         };
-        let url = self.resolve(&name, self.deadline()).await?;
+        let url = self.urls.resolve(&name, self.cx.deadline()).await?;
         let id = url.snapshot_id().expect("its name has an @");
-        self.open_snapshot_socket(&name, (url.disk, id), &socket, outage, asker).await.map(Some)
+        self.open(&name, (url.disk, id), &socket, outage, asker).await.map(Some)
     }
 
-    pub(crate) async fn open_snapshot_socket(
+    pub async fn open(
         &self,
         name: &str,
         ids @ (disk, id): (DiskId, u64),
@@ -147,7 +191,7 @@ impl Node {
                     listeners.open(&open.socket, &open.disk, &open.export, outage).map_err(bad_socket)?;
                 }
                 listeners.renew(&open.socket).map_err(bad_socket)?;
-                self.note_owner(&open.export, false, asker).await;
+                self.socket_grants.note_owner(&open.export, false, asker).await;
                 return Ok(open.export);
             }
             // Whoever may attach this name may also detach it, which would close such a socket.
@@ -156,12 +200,12 @@ impl Node {
                 listeners.release(&open.socket, &open.export);
             }
         }
-        let token = Token(u128::from(self.rt().random()) << u64::BITS | u128::from(self.rt().random()));
+        let token = Token(u128::from(self.cx.rt().random()) << u64::BITS | u128::from(self.cx.rt().random()));
         let export = format!("{}@{id}", ReservedExport { disk, token }.name());
-        self.check_unlogged_socket(socket).await.map_err(bad_socket)?;
+        self.sockets.check_unlogged_socket(socket).await.map_err(bad_socket)?;
         // After the last wait, so that requests which come together can't all pass.
         if let Some(prefix) = asker.as_ref().and_then(|it| it.prefix.as_deref()) {
-            self.check_share_of_sockets(prefix, socket, true).map_err(bad_socket)?;
+            self.socket_grants.check_share_of_sockets(prefix, socket, true).map_err(bad_socket)?;
         }
         if listeners.listening().iter().filter(|it| parse(&it.export).is_some()).count() >= SOCKETS_MAX {
             let advice = "`kelpie disk detach NAME@SNAP --node NODE` closes the unused ones";
@@ -170,7 +214,7 @@ impl Node {
             )));
         }
         listeners.open(socket, name, &export, outage).map_err(bad_socket)?;
-        self.note_owner(&export, true, asker).await;
+        self.socket_grants.note_owner(&export, true, asker).await;
         Ok(export)
     }
 
@@ -184,7 +228,7 @@ impl Node {
         asker: Option<Grantee>,
     ) -> Result<Vec<String>, Error> {
         let asker = asker.filter(|it| it.prefix.is_some());
-        let is_askers = async |disk| match self.check_grant(asker.as_ref(), disk, self.deadline()).await {
+        let is_askers = async |disk| match self.grants.check(asker.as_ref(), disk, self.cx.deadline()).await {
             Err(Error::Refused(_)) => Ok(false),
             outcome => outcome.map(|()| true),
         };
@@ -203,7 +247,7 @@ impl Node {
     }
 
     async fn has_snapshot(&self, (disk, id): (DiskId, u64)) -> Result<bool, Error> {
-        match self.gateway.describe(disk, Settle::No, self.deadline()).await {
+        match self.cx.gateway.describe(disk, Settle::No, self.cx.deadline()).await {
             Ok(description) => Ok(description.meta.visible_snapshots().any(|it| it.id() == id)),
             Err(Error::Refused(Refusal::NoSuchDisk)) => Ok(false),
             Err(error) => Err(error),
@@ -211,7 +255,7 @@ impl Node {
     }
 
     async fn snapshot_ids(&self, name: &str) -> Result<Option<(DiskId, u64)>, Error> {
-        match self.resolve(name, self.deadline()).await {
+        match self.urls.resolve(name, self.cx.deadline()).await {
             Ok(url) => Ok(url.snapshot_id().map(|id| (url.disk, id))),
             Err(Error::Refused(_)) => Ok(None),
             Err(error) => Err(error),
@@ -219,7 +263,7 @@ impl Node {
     }
 
     /// The snapshots that VMs have at this node.
-    pub(crate) fn snapshots_in_use(&self) -> impl Iterator<Item = DiskRef> {
+    pub fn in_use(&self) -> impl Iterator<Item = DiskRef> {
         let listening = self.sockets.listeners().into_iter().flat_map(|listeners| listeners.listening());
         let used = listening.filter(|it| it.has_client);
         let disks = used.filter_map(|it| Some(DiskRef { id: parse(&it.export)?.0.0, name: Some(it.disk) }));
@@ -227,7 +271,7 @@ impl Node {
     }
 
     /// What the export leads to, if it has the form of a snapshot socket's.
-    pub(crate) fn snapshot_of_socket(&self, export: &str) -> Option<Result<Arc<Url>, Error>> {
+    pub fn snapshot_of_socket(&self, export: &str) -> Option<Result<Arc<Url>, Error>> {
         let (disk, id) = parse(export)?;
         let listening = self.sockets.listeners().map(|listeners| listeners.listening());
         // A node's listeners are handed to it just after it has joined.

@@ -3,29 +3,24 @@
 //! Each goes on record in the disk's log, and is superseded if the other has since its ticket. Two of a kind don't
 //! supersede each other, since many VMs may start or stop at once.
 
-use std::cell::RefCell;
-use std::collections::BTreeMap;
 use std::rc::Rc;
 use std::time::Duration;
 
 use kelpie_gateway::Settle;
 use kelpie_inode::Errand;
-use kelpie_node_api::{Error, Grantee, PATIENCE, Refusal, Ticket};
+use kelpie_node_api::{Error, Grantee, Refusal, Ticket};
 use kelpie_peers::{AnyWay, Call, Handling, Kind, policy};
 use kelpie_types::{DiskId, NodeId};
 use serde::{Deserialize, Serialize};
-use tokio::sync::Mutex;
 
-use crate::Node;
+use super::SnapshotSockets;
 use crate::access::snapshot_sockets::ChangeSnapshotSockets;
+use crate::wiring::context::COMMAND_TIMEOUT;
 
 const SILENCE: Duration = Duration::from_secs(3);
 
-/// For each ticket's disk, held from judging a command to carrying it out.
-pub(crate) type SnapshotLocks = RefCell<BTreeMap<Option<u64>, Rc<Mutex<()>>>>;
-
 #[derive(Clone, Serialize, Deserialize)]
-pub(crate) struct ChangeSocketsByTicket(ChangeSnapshotSockets, Ticket, Option<Grantee>);
+pub(super) struct ChangeSocketsByTicket(ChangeSnapshotSockets, Ticket, Option<Grantee>);
 
 impl Call for ChangeSocketsByTicket {
     const KIND: Kind = Kind::ChangeSocketsByTicket;
@@ -33,7 +28,7 @@ impl Call for ChangeSocketsByTicket {
     type Reply = Result<Option<String>, Error>;
 }
 
-policy!(ChangeSocketsByTicket, ChangeSnapshotSockets => AnyWay { timeout: PATIENCE, silence: SILENCE });
+policy!(ChangeSocketsByTicket, ChangeSnapshotSockets => AnyWay { timeout: COMMAND_TIMEOUT, silence: SILENCE });
 
 impl ChangeSnapshotSockets {
     /// The disk's name, and the snapshot's.
@@ -44,8 +39,8 @@ impl ChangeSnapshotSockets {
     }
 }
 
-impl Node {
-    pub(crate) async fn ask_node(
+impl SnapshotSockets {
+    pub(super) async fn ask_node(
         &self,
         node: &str,
         ticket: Ticket,
@@ -53,40 +48,40 @@ impl Node {
         change: ChangeSnapshotSockets,
     ) -> Result<Option<String>, Error> {
         ticket.check_is_for(change.names()?.0)?;
-        let view = self.peers.view();
+        let view = self.cx.peers.view();
         let node = view.named(node).ok_or(Refusal::NoSuchNode)?.id;
-        let reply = self.peers.call(node, ChangeSocketsByTicket(change, ticket, asker)).await;
+        let reply = self.cx.peers.call(node, ChangeSocketsByTicket(change, ticket, asker)).await;
         reply.map_err(|_| Error::Unknown)?
     }
 
-    pub(crate) async fn change_sockets_by_ticket(
+    pub(super) async fn change_sockets_by_ticket(
         self: Rc<Self>,
         _: NodeId,
         ChangeSocketsByTicket(change, ticket, asker): ChangeSocketsByTicket,
     ) -> Result<Option<String>, Error> {
-        self.snapshot_locks.borrow_mut().retain(|_, lock| Rc::strong_count(lock) > 1);
-        let lock = self.snapshot_locks.borrow_mut().entry(ticket.disk).or_default().clone();
+        self.locks.borrow_mut().retain(|_, lock| Rc::strong_count(lock) > 1);
+        let lock = self.locks.borrow_mut().entry(ticket.disk).or_default().clone();
         let _locked = lock.lock().await;
         self.spend_ticket(&change, ticket).await?;
         self.change_sockets_for(asker, change).await
     }
 
     async fn spend_ticket(&self, change: &ChangeSnapshotSockets, ticket: Ticket) -> Result<(), Error> {
-        let ((name, snapshot), deadline) = (change.names()?, self.deadline());
-        if self.catalog.look_up(name, deadline).await?.map(|disk| disk.id) != ticket.disk {
+        let ((name, snapshot), deadline) = (change.names()?, self.cx.deadline());
+        if self.cx.catalog.look_up(name, deadline).await?.map(|disk| disk.id) != ticket.disk {
             return Err(Refusal::Superseded.into());
         }
         // The sockets of a disk that is gone or stopped can still be closed, and none can be opened.
         let Some(disk) = ticket.disk.map(DiskId) else { return Ok(()) };
-        if self.is_log_gone(disk).await {
+        if self.nameless.is_log_gone(disk).await {
             return Ok(());
         }
-        let description = match self.gateway.describe(disk, Settle::No, deadline).await {
+        let description = match self.cx.gateway.describe(disk, Settle::No, deadline).await {
             Err(Error::Refused(_)) => return Ok(()),
             description => description?,
         };
         let opens = matches!(change, ChangeSnapshotSockets::Open { .. });
-        let errand = |opens| Errand::SnapshotSockets { node: self.peers.me().0, snapshot, opens };
+        let errand = |opens| Errand::SnapshotSockets { node: self.cx.peers.me().0, snapshot, opens };
         if description.meta.may_have_run_since(errand(!opens), ticket.disk_seen) {
             return Err(Refusal::Superseded.into());
         }
@@ -94,7 +89,8 @@ impl Node {
         if description.is_out_of_space {
             return Ok(());
         }
-        self.gateway
+        self.cx
+            .gateway
             .act(disk, ticket.id, description.meta.recent.count(), errand(opens).record(), deadline)
             .await
     }

@@ -5,7 +5,7 @@ use kelpie_membership::{OrderTicket, Request};
 use kelpie_node_api::{Capacity, Error, Refusal};
 use kelpie_types::{NodeId, Partition, Set};
 
-use crate::Node;
+use super::ClusterAdmin;
 
 /// So many partitions tell a node's share of the data well enough, wherever that share is large enough to matter.
 const SAMPLE: u32 = 4096;
@@ -20,19 +20,19 @@ fn estimate_used(view: &View, node: NodeId, others: &Set<NodeId>, used_by_others
     used_by_others.checked_div(theirs).unwrap_or(0) * own
 }
 
-impl Node {
-    pub(crate) async fn begin_drain(
+impl ClusterAdmin {
+    pub(super) async fn begin_drain(
         &self,
         view: &View,
         node: NodeId,
         ticket: OrderTicket,
     ) -> Result<(), Error> {
-        let request = |on, ticket| self.request(Request::Drain { node, on }, ticket);
+        let request = |on, ticket| self.cx.request(Request::Drain { node, on }, ticket);
         let is_new = view.member(node).is_some_and(Member::takes_data);
         self.check_room_without(view, node).await.or_else(|it| if is_new { Err(it) } else { Ok(()) })?;
         request(true, ticket).await?;
         // Of two drains that were checked side by side, the one that was granted last sees the other now.
-        let granted = self.peers.view();
+        let granted = self.cx.peers.view();
         let has_begun =
             |it: &Member| it.id != node && it.draining && view.member(it.id).is_some_and(Member::takes_data);
         if is_new
@@ -48,7 +48,7 @@ impl Node {
     /// Refuses a drain that would fill the other hosts, and so stop guests' writes. Another host that doesn't answer may
     /// have any amount of room, and a failing one must still be possible to drain.
     async fn check_room_without(&self, view: &View, node: NodeId) -> Result<(), Refusal> {
-        let reports = self.reports(view, |member| member.state == State::Up, &[]).await;
+        let reports = self.reports.gather(view, |member| member.state == State::Up, &[]).await;
         let (mut own, mut others, mut used_by_others) = (None, Set::default(), 0);
         let mut capacity = Capacity::default();
         for (member, report) in view.members.iter().zip(reports) {

@@ -15,11 +15,13 @@ use kelpie_peers::{Call, Handling, Kind, WhileAlive, policy};
 use kelpie_types::{LogId, NodeId, Recent};
 use serde::{Deserialize, Serialize};
 
-use crate::Node;
+use crate::durability::stakes::Assessor;
+use crate::health::reports::Reports;
+use crate::wiring::context::{Context, error_of, id_of};
 
-const SALVAGE_PATIENCE: Duration = Duration::from_secs(300);
+const SALVAGE_TIMEOUT: Duration = Duration::from_secs(300);
 const SILENCE: Duration = Duration::from_secs(5);
-const FENCE_PATIENCE: Duration = Duration::from_secs(10);
+const FENCE_TIMEOUT: Duration = Duration::from_secs(10);
 const SALVAGE_PAUSE: Duration = Duration::from_millis(2500);
 const SALVAGE_ROUNDS: usize = 4;
 const LOGS_AT_ONCE: usize = 16;
@@ -27,7 +29,7 @@ const KEEPERS_AT_ONCE: usize = 16;
 
 /// Has a node take over the stranded logs that it keeps.
 #[derive(Serialize, Deserialize)]
-pub(crate) struct Salvage {
+struct Salvage {
     /// The epoch in which the loss was accepted.
     epoch: u64,
     /// The nodes whose history to go on from, where a log has two.
@@ -36,7 +38,7 @@ pub(crate) struct Salvage {
 
 /// In rising order, so that the outcome for many logs is the greatest of theirs.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub(crate) enum Salvaged {
+enum Salvaged {
     Done,
     /// Some log has two histories still.
     Forked,
@@ -50,11 +52,7 @@ impl Call for Salvage {
     type Reply = Salvaged;
 }
 
-policy!(Salvage => WhileAlive { timeout: SALVAGE_PATIENCE, silence: SILENCE });
-
-pub(crate) fn id_of(view: &View, name: &str) -> Result<NodeId, Refusal> {
-    view.members.iter().find(|member| member.name == name).map(|member| member.id).ok_or(Refusal::NoSuchNode)
-}
+policy!(Salvage => WhileAlive { timeout: SALVAGE_TIMEOUT, silence: SILENCE });
 
 /// Leaves out the nodes that `accept-loss` has removed already.
 pub(crate) fn ids_to_give_up(view: &View, names: &[String]) -> Result<Vec<NodeId>, Refusal> {
@@ -80,29 +78,26 @@ fn check_enough_survive(view: &View, lost: &[NodeId]) -> Result<(), Refusal> {
     Err(Refusal::Unsafe { why })
 }
 
-fn error_of(error: RequestError) -> Error {
-    match error {
-        RequestError::Unavailable => Error::Unavailable,
-        RequestError::Unknown => Error::Unknown,
-        RequestError::Superseded => Refusal::Superseded.into(),
-        RequestError::Refused(why) => Refusal::Unsafe { why }.into(),
-    }
-}
-
 /// For a command that is refused only until every node has been prepared for it.
 fn unready(error: RequestError) -> Error {
     if let RequestError::Refused(why) = error { Refusal::NotReady { why }.into() } else { error_of(error) }
 }
 
-impl crate::Opening {
-    /// For whoever looks after the node's secrets, which must begin before any peer is let in.
-    pub fn membership(&self) -> kelpie_membership::Membership {
-        self.0.membership.clone()
-    }
+/// Checks the operator's commands before the voters get them. The epoch has their state.
+pub(crate) struct ClusterAdmin {
+    cx: Rc<Context>,
+    reports: Rc<Reports>,
+    assessor: Rc<Assessor>,
 }
 
-impl Node {
-    pub(crate) async fn change_cluster(&self, command: ClusterCommand, epoch: u64) -> Result<(), Error> {
+impl ClusterAdmin {
+    pub fn new(cx: &Rc<Context>, reports: &Rc<Reports>, assessor: &Rc<Assessor>) -> Rc<Self> {
+        let this = Rc::new(Self { cx: cx.clone(), reports: reports.clone(), assessor: assessor.clone() });
+        cx.peers.serve(&this, Self::salvage);
+        this
+    }
+
+    pub async fn change(&self, command: ClusterCommand, epoch: u64) -> Result<(), Error> {
         use ClusterCommand::{ConfirmHistory, ConfirmVoter, Resume, ResumeWithoutMargin};
         let is_for_waiting_voters =
             matches!(command, ConfirmHistory | ConfirmVoter | Resume | ResumeWithoutMargin);
@@ -118,14 +113,14 @@ impl Node {
     /// Ends the command's earlier attempts, which may arrive once the reason to refuse it has gone. While the voters
     /// can't agree, the refusal stands unrecorded, since it is what tells the operator how to end that.
     async fn record_refusal(&self, command: u64) -> Result<(), Error> {
-        match self.membership.request(Request::RecordRefusal { command }).await {
+        match self.cx.membership.request(Request::RecordRefusal { command }).await {
             Ok(()) | Err(RequestError::Unavailable | RequestError::Refused(_)) => Ok(()),
             Err(RequestError::Unknown | RequestError::Superseded) => Err(Error::Unknown),
         }
     }
 
     async fn carry_out(&self, command: ClusterCommand, ticket: OrderTicket) -> Result<(), Error> {
-        let view = self.peers.view();
+        let view = self.cx.peers.view();
         let request = match command {
             ClusterCommand::Drain { node, on } => {
                 let node = id_of(&view, &node)?;
@@ -145,19 +140,20 @@ impl Node {
                 let nodes = nodes.iter().filter(|&name| !view.given_up.contains(name));
                 let checks = nodes.map(|name| self.removable(&view, name));
                 let nodes = futures::future::try_join_all(checks).await?;
-                if !yes && !self.work_out_stakes(&view, &nodes).await.is_harmless() {
+                if !yes && !self.assessor.work_out_stakes(&view, &nodes).await.is_harmless() {
                     return Err(Refusal::Unconfirmed.into());
                 }
                 Request::Remove { nodes }
             }
-            ClusterCommand::Resume => return self.membership.resume(Margin::Kept).await.map_err(error_of),
+            ClusterCommand::Resume => return self.cx.membership.resume(Margin::Kept).await.map_err(error_of),
             ClusterCommand::ResumeWithoutMargin => {
-                return self.membership.resume(Margin::Waived).await.map_err(error_of);
+                return self.cx.membership.resume(Margin::Waived).await.map_err(error_of);
             }
             ClusterCommand::Upgrade => match view.format_on_offer() {
                 format if format == view.format => return Ok(()),
                 format => {
                     return self
+                        .cx
                         .membership
                         .request_as_of(Request::Upgrade { format }, ticket)
                         .await
@@ -165,27 +161,32 @@ impl Node {
                 }
             },
             ClusterCommand::ChangeSecret => {
-                return self.membership.change_secret(SecretChange::Routine, ticket).await.map_err(unready);
+                return self
+                    .cx
+                    .membership
+                    .change_secret(SecretChange::Routine, ticket)
+                    .await
+                    .map_err(unready);
             }
             ClusterCommand::ChangeLeakedSecret => {
-                return self.membership.change_secret(SecretChange::Leaked, ticket).await.map_err(unready);
+                return self.cx.membership.change_secret(SecretChange::Leaked, ticket).await.map_err(unready);
             }
             ClusterCommand::RecoveryRate { rate } => Request::RecoveryRate(rate),
             ClusterCommand::ScrubRate { rate } => Request::ScrubRate(rate),
             ClusterCommand::DismissLoss => Request::DismissLosses { serial: view.losses.serial },
-            ClusterCommand::ConfirmVoter => match self.membership.awaited_voters().await {
+            ClusterCommand::ConfirmVoter => match self.cx.membership.awaited_voters().await {
                 Some(Awaited { unconfirmed: Some(incarnations), .. }) => {
                     Request::ConfirmVoters { incarnations }
                 }
-                Some(awaited) => return Err(error_of(self.membership.obstacle(&awaited).await)),
+                Some(awaited) => return Err(error_of(self.cx.membership.obstacle(&awaited).await)),
                 None => return Ok(()),
             },
             ClusterCommand::ConfirmHistory => {
-                self.membership.confirm_history().await.map_err(error_of)?;
-                let unconfirmed = self.membership.awaited_voters().await.and_then(|it| it.unconfirmed);
+                self.cx.membership.confirm_history().await.map_err(error_of)?;
+                let unconfirmed = self.cx.membership.awaited_voters().await.and_then(|it| it.unconfirmed);
                 let Some(incarnations) = unconfirmed else { return Ok(()) };
                 // Any other error would say that the history hadn't been confirmed.
-                let confirmed = self.request(Request::ConfirmVoters { incarnations }, ticket).await;
+                let confirmed = self.cx.request(Request::ConfirmVoters { incarnations }, ticket).await;
                 return confirmed.map_err(|_| Error::Unknown);
             }
             ClusterCommand::AcceptLoss { lost } => {
@@ -202,16 +203,12 @@ impl Node {
                 return self.accept_loss(&view, &[], &kept, ticket).await;
             }
         };
-        self.request(request, ticket).await
-    }
-
-    pub(crate) async fn request(&self, request: Request, ticket: OrderTicket) -> Result<(), Error> {
-        self.membership.request_as_of(request, ticket).await.map_err(error_of)
+        self.cx.request(request, ticket).await
     }
 
     async fn removable(&self, view: &View, name: &str) -> Result<NodeId, Refusal> {
         let node = id_of(view, name)?;
-        let report = self.ask_for_report(node, Vec::new()).await;
+        let report = self.reports.ask(node, Vec::new()).await;
         if report.as_ref().is_some_and(|report| report.holder.is_loading) {
             return Err(Refusal::Unsafe {
                 why: format!("{name} is still loading its stores, which may have objects"),
@@ -226,7 +223,7 @@ impl Node {
     }
 
     async fn check_is_side_of_a_fork(&self, view: &View, kept: &[NodeId]) -> Result<(), Refusal> {
-        let reports = self.reports(view, |_| true, &[]).await;
+        let reports = self.reports.gather(view, |_| true, &[]).await;
         let mut forks = reports.iter().flatten().map(|report| &report.keeper.forks);
         if forks.any(|fork| fork.ahead.union(&fork.others).any(|node| kept.contains(node))) {
             return Ok(());
@@ -237,7 +234,7 @@ impl Node {
     /// A branch that has served nothing may have only part of its ancestors' records, so to keep it is to keep theirs.
     /// A roster names too few of them for that after eight interrupted takeovers in a row.
     async fn check_side_can_be_kept_whole(&self, view: &View, kept: &[NodeId]) -> Result<(), Refusal> {
-        let ask = async |&node| (view.name_of(node), self.ask_for_holdings(node).await);
+        let ask = async |&node| (view.name_of(node), self.assessor.ask_for_holdings(node).await);
         let mut answers = stream::iter(kept).map(ask).buffered(KEEPERS_AT_ONCE);
         while let Some((name, holdings)) = answers.next().await {
             let why = match holdings {
@@ -266,7 +263,7 @@ impl Node {
         ticket: OrderTicket,
     ) -> Result<(), Error> {
         let lost = ids_to_give_up(view, names)?;
-        let reports = self.reports(view, |_| true, &[]).await;
+        let reports = self.reports.gather(view, |_| true, &[]).await;
         let is_forked = reports.iter().flatten().any(|report| !report.keeper.forks.is_empty());
         for (member, report) in view.members.iter().zip(reports) {
             let why = match (lost.contains(&member.id), report) {
@@ -283,7 +280,7 @@ impl Node {
                        chooses one";
             return Err(Refusal::Unsafe { why: why.into() }.into());
         }
-        self.request(Request::AcceptLoss { lost }, ticket).await?;
+        self.cx.request(Request::AcceptLoss { lost }, ticket).await?;
 
         // One node at a time, or they would fight over the logs that they share.
         for round in 1..=SALVAGE_ROUNDS {
@@ -294,11 +291,11 @@ impl Node {
             members.sort_by_key(|member| member.sickness.is_some());
             for member in members {
                 let salvage = Salvage { epoch: view.number, kept: kept.into() };
-                let reply = self.peers.call(member.id, salvage).await;
+                let reply = self.cx.peers.call(member.id, salvage).await;
                 outcome = outcome.max(reply.unwrap_or(Salvaged::Unfinished));
             }
             // Keepers speak only for the logs that they have.
-            match (outcome, self.catalog.replace_lost_shards().await) {
+            match (outcome, self.cx.catalog.replace_lost_shards().await) {
                 (Salvaged::Done, true) => return Ok(()),
                 // A side that was chosen may have failed for some passing reason.
                 (Salvaged::Forked, true) if kept.is_empty() || round == SALVAGE_ROUNDS => {
@@ -308,7 +305,7 @@ impl Node {
                     );
                     break;
                 }
-                _ => self.rt().sleep(SALVAGE_PAUSE).await,
+                _ => self.cx.rt().sleep(SALVAGE_PAUSE).await,
             }
         }
         Err(Error::Unknown)
@@ -316,28 +313,28 @@ impl Node {
 
     /// A holder that has yet to hear of the loss would still take changes from the writers of the logs to be salvaged.
     async fn view_that_all_holders_have(&self) -> Result<Rc<View>, Error> {
-        let give_up = self.rt().now() + FENCE_PATIENCE;
+        let give_up = self.cx.rt().now() + FENCE_TIMEOUT;
         loop {
-            let view = self.peers.view();
-            let reports = self.reports(&view, |_| true, &[]).await;
+            let view = self.cx.peers.view();
+            let reports = self.reports.gather(&view, |_| true, &[]).await;
             let behind = reports.iter().position(|it| it.as_ref().is_none_or(|it| it.epoch < view.number));
             let Some(behind) = behind else { return Ok(view) };
-            if self.rt().now() >= give_up {
+            if self.cx.rt().now() >= give_up {
                 let node = &view.members[behind].name;
                 tracing::warn!(node, "no log is salvaged until this node has heard of the loss");
                 return Err(Error::Unknown);
             }
-            self.rt().sleep(FENCE_PATIENCE / 100).await;
+            self.cx.rt().sleep(FENCE_TIMEOUT / 100).await;
         }
     }
 
-    pub(crate) async fn salvage(self: Rc<Self>, _: NodeId, salvage: Salvage) -> Salvaged {
-        if self.peers.view().number != salvage.epoch {
+    async fn salvage(self: Rc<Self>, _: NodeId, salvage: Salvage) -> Salvaged {
+        if self.cx.peers.view().number != salvage.epoch {
             return Salvaged::Unfinished;
         }
-        self.shards.each(|shard| shard.clear_caches()).await;
+        self.cx.shards.each(|shard| shard.clear_caches()).await;
         // Accepting the loss made a new epoch, so what was found hopeless before is looked at again.
-        let still_stranded = self.keeper.ask(async |there| {
+        let still_stranded = self.cx.keeper.ask(async |there| {
             let look_again = |log| there.keeper.retire_if_left_out(&there.logs, log);
             stream::iter(there.keeper.stranded())
                 .map(look_again)
@@ -351,13 +348,13 @@ impl Node {
             let is_done = match log.disk() {
                 Some(disk) => {
                     let kept = salvage.kept.clone();
-                    self.shards.on(disk, async move |shard| shard.salvage(disk, &kept).await).await
+                    self.cx.shards.on(disk, async move |shard| shard.salvage(disk, &kept).await).await
                 }
-                None => self.catalog.salvage(log, &salvage.kept).await,
+                None => self.cx.catalog.salvage(log, &salvage.kept).await,
             };
             match is_done {
                 true => Salvaged::Done,
-                false if self.keeper.read(move |keeper| keeper.is_forked(log)).await => Salvaged::Forked,
+                false if self.cx.keeper.read(move |keeper| keeper.is_forked(log)).await => Salvaged::Forked,
                 false => Salvaged::Unfinished,
             }
         };

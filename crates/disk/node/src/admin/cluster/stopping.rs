@@ -10,7 +10,7 @@ use kelpie_membership::{OrderTicket, Request};
 use kelpie_node_api::{Error, Refusal};
 use kelpie_types::{COPIES, LogId, NodeId};
 
-use crate::Node;
+use super::ClusterAdmin;
 use crate::health::report::NodeReport;
 
 /// Holders take a moment to work out what a new epoch asks of them, such as the one that began the last maintenance.
@@ -50,14 +50,14 @@ fn check_objects(view: &View, host: &str, reports: &[Option<NodeReport>]) -> Res
     ))
 }
 
-impl Node {
-    pub(crate) async fn begin_maintenance(
+impl ClusterAdmin {
+    pub(super) async fn begin_maintenance(
         &self,
         view: &View,
         node: NodeId,
         ticket: OrderTicket,
     ) -> Result<(), Error> {
-        let request = |on, ticket| self.request(Request::Maintenance { node, on }, ticket);
+        let request = |on, ticket| self.cx.request(Request::Maintenance { node, on }, ticket);
         let leaver = view.member(node).filter(|it| it.state == State::Up && !it.maintenance);
         // Otherwise it has stopped already, or the voters have a better reason to refuse.
         let Some(leaver) = leaver.filter(|it| view.check_stop(&it.host).is_ok()) else {
@@ -66,7 +66,7 @@ impl Node {
         self.check_stop(view, leaver).await?;
         request(true, ticket).await?;
         // Of two commands that were checked side by side, the one that was granted last sees the other now.
-        let granted = self.peers.view();
+        let granted = self.cx.peers.view();
         if resting(&granted).difference(&resting(view)).any(|&other| other != node)
             && let Err(refusal) = self.check_stop(&granted, leaver).await
         {
@@ -80,9 +80,9 @@ impl Node {
         let refuse = |why| Refusal::Unsafe { why: format!("stopping {} {why}", leaver.name) };
         let mut looks = 1;
         loop {
-            let reports = self.reports(view, |member| member.state == State::Up, &[]).await;
+            let reports = self.reports.gather(view, |member| member.state == State::Up, &[]).await;
             match check_objects(view, &leaver.host, &reports) {
-                Err(_) if looks < LOOKS_MAX => self.rt().sleep(BETWEEN_LOOKS).await,
+                Err(_) if looks < LOOKS_MAX => self.cx.rt().sleep(BETWEEN_LOOKS).await,
                 objects => {
                     return self.check_logs(view, &leaver.host, &reports).await.and(objects).map_err(refuse);
                 }
@@ -116,7 +116,8 @@ impl Node {
 
     async fn stranded_without(&self, view: &View, absent: &[NodeId]) -> Result<BTreeSet<LogId>, String> {
         let staying = view.members.iter().filter(|member| !absent.contains(&member.id));
-        let answers = staying.map(async |member| (member, self.await_report(member.id, absent.into()).await));
+        let answers =
+            staying.map(async |member| (member, self.reports.ask_at_length(member.id, absent.into()).await));
         let mut stranded = BTreeSet::new();
         for (member, report) in join_all(answers).await {
             let silence =

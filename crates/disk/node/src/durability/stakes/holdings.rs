@@ -15,8 +15,7 @@ use kelpie_peers::{Call, CallError, Handling, Kind, WhileAlive, policy};
 use kelpie_types::{BlockMask, DiskId, Life, LogId, NodeId, ObjectId, Position, Slot, codec};
 use serde::{Deserialize, Serialize};
 
-use super::SILENCE;
-use crate::Node;
+use super::{Assessor, SILENCE};
 use crate::durability::inventory::needed_of;
 use crate::wiring::holder_thread::{HolderState, HolderThread};
 
@@ -155,10 +154,10 @@ fn staged_in_log(keeper: &Keeper, disk: DiskId) -> impl Iterator<Item = StagedWr
     })
 }
 
-impl Node {
+impl Assessor {
     /// `None` if the node doesn't answer.
-    pub(crate) async fn ask_for_holdings(&self, node: NodeId) -> Option<Holdings> {
-        let peers = &self.peers;
+    pub async fn ask_for_holdings(&self, node: NodeId) -> Option<Holdings> {
+        let peers = &self.cx.peers;
         let ask = |part| peers.call(node, ListHoldingsPart(part));
         // One call does for all but the largest, and each further one is a chance of taking the node for silent.
         match peers.call(node, ListHoldings).await {
@@ -182,19 +181,20 @@ impl Node {
     }
 
     async fn holdings(&self, part: Option<u64>) -> Holdings {
-        let mut in_use = self.shards.each(Gateway::disks_in_use).await.concat();
-        in_use.extend(self.snapshots_in_use());
-        let HolderState { report: holder, ruined_copies, .. } = self.holder.read(HolderThread::state).await;
+        let mut in_use = self.cx.shards.each(Gateway::disks_in_use).await.concat();
+        in_use.extend(self.snapshot_sockets.in_use());
+        let HolderState { report: holder, ruined_copies, .. } =
+            self.cx.holder.read(HolderThread::state).await;
         let Kept { mut logs, pointers, mut staged, catalog_records, may_have_lost_records } =
-            self.keeper.read(move |keeper| Kept::by(keeper, part)).await;
-        let note = self.undone_logs().await;
+            self.cx.keeper.read(move |keeper| Kept::by(keeper, part)).await;
+        let note = self.undone.note().await;
         let undone = BTreeSet::from_iter(
             logs.extract_if(.., |it| note.is_some_and(|note| note.has(it))).map(|it| it.log),
         );
         staged.retain(|write| !undone.contains(&write.object.disk.into()));
-        let view = self.peers.view();
-        let life = self.membership.identity().life;
-        let has_unreported_restart = view.member(self.peers.me()).is_none_or(|me| me.life != life);
+        let view = self.cx.peers.view();
+        let life = self.cx.membership.identity().life;
+        let has_unreported_restart = view.member(self.cx.peers.me()).is_none_or(|me| me.life != life);
         Holdings {
             has_no_copies: holder.objects == 0 && holder.all_drives_serve,
             staged,
@@ -207,15 +207,15 @@ impl Node {
                 || !holder.all_drives_serve
                 || holder.damaged + holder.seen_damaged + holder.beyond_repair > 0
                 || holder.has_unread_copies
-                || self.is_unreported(ruined_copies),
-            is_on_copy: self.membership.is_on_copy() || self.membership.lacks_evidence(),
-            is_unproven_voter: self.membership.is_unproven_voter(),
+                || self.damage.is_unreported(ruined_copies),
+            is_on_copy: self.cx.membership.is_on_copy() || self.cx.membership.lacks_evidence(),
+            is_unproven_voter: self.cx.membership.is_unproven_voter(),
             life,
         }
     }
 
     pub(super) async fn examine(self: Rc<Self>, _: NodeId, request: Examine) -> Verdict {
-        self.judge_by_mark_of(self.peers.me(), &request, None).await
+        self.judge_by_mark_of(self.cx.peers.me(), &request, None).await
     }
 
     pub(super) async fn judge_by_mark_of(
@@ -236,7 +236,7 @@ impl Node {
                 }
                 lost_before = lost;
             }
-            self.rt().sleep(BETWEEN_LOOKS).await;
+            self.cx.rt().sleep(BETWEEN_LOOKS).await;
         }
         Verdict::Unknown
     }
@@ -249,15 +249,15 @@ impl Node {
         unread: Option<&Unread>,
     ) -> Option<Vec<ObjectId>> {
         let disk = request.disk;
-        let mark = self.logs.read_mark_from(keeper, disk.into()).await?;
+        let mark = self.cx.logs.read_mark_from(keeper, disk.into()).await?;
         let (through, state) =
-            self.logs.newest_checkpoint(disk.into(), mark.clone(), &request.keepers).await?;
-        let meta = match codec::decode::<Checkpoint>(&state).ok()?.load(&*self.gateway).await {
+            self.cx.logs.newest_checkpoint(disk.into(), mark.clone(), &request.keepers).await?;
+        let meta = match codec::decode::<Checkpoint>(&state).ok()?.load(&*self.cx.gateway).await {
             // Their clones name what is left of those.
             Ok(meta) => meta.without_deleted_snapshots(),
             Err(Unreadable(list)) => return Some(vec![list]),
         };
-        let census = Census { meta: &meta, as_of: through, pages: &*self.gateway };
+        let census = Census { meta: &meta, as_of: through, pages: &*self.cx.gateway };
         let mut named = match census.named(&Region::ALL).await {
             Ok(named) => named,
             Err(Unreadable(page)) => return Some(vec![page]),
@@ -273,7 +273,7 @@ impl Node {
                 return true;
             }
             let loss = match needed_of(&census, object, false).await {
-                Ok(needed) => self.gateway.objects().judge_loss(&needed, &uncounted, true).await.loss,
+                Ok(needed) => self.cx.gateway.objects().judge_loss(&needed, &uncounted, true).await.loss,
                 Err(_) => Loss::Unknown(Unsure::NoAnswer),
             };
             has_no_answer.update(|before| before || loss == Loss::Unknown(Unsure::NoAnswer));
@@ -282,9 +282,9 @@ impl Node {
         let lost_among = async |named| {
             let mut needs = Needs { disk, through, named, staged: staged.clone() };
             if let Some(Unread { nodes, run }) = unread {
-                self.gateway.objects().strike_off_proven(&mut needs, &request.absent, nodes, *run).await;
+                self.cx.gateway.objects().strike_off_proven(&mut needs, &request.absent, nodes, *run).await;
             }
-            let lost = self.gateway.objects().lost_without(needs, &uncounted, &is_lost).await;
+            let lost = self.cx.gateway.objects().lost_without(needs, &uncounted, &is_lost).await;
             (!has_no_answer.take()).then_some(lost)
         };
         let lost = lost_among(named.clone()).await?;
@@ -309,6 +309,7 @@ impl Node {
     async fn lasting_steps(&self, request: &Examine, mark: &Mark, through: Position) -> Option<Vec<Step>> {
         let Examine { disk, absent, roster, running, .. } = request;
         let records = self
+            .cx
             .logs
             .lasting_records((*disk).into(), mark, roster.as_ref()?, absent, running.as_ref()?)
             .await?;

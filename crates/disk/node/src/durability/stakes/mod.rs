@@ -26,7 +26,10 @@ use kelpie_peers::{Call, WhileAlive};
 use kelpie_types::{COPIES, DiskId, Life, LogId, NodeId, Position};
 
 pub(crate) use self::undone::UndoneLogs;
-use crate::Node;
+use crate::access::snapshot_sockets::SnapshotSockets;
+use crate::durability::damage::DamageReporter;
+use crate::health::reports::Reports;
+use crate::wiring::context::Context;
 
 const SILENCE: Duration = Duration::from_millis(1500);
 /// How long the catalog's writers get, before its checkpoints are used instead.
@@ -190,11 +193,34 @@ impl Inventory<'_> {
     }
 }
 
-impl Node {
-    pub(crate) fn serve_stakes(self: &Rc<Self>) {
-        self.peers.serve(self, Self::list_holdings);
-        self.peers.serve(self, Self::list_holdings_part);
-        self.peers.serve(self, Self::examine);
+/// Works out the impact of a removal, and answers other nodes that are doing so.
+pub(crate) struct Assessor {
+    cx: Rc<Context>,
+    snapshot_sockets: Rc<SnapshotSockets>,
+    reports: Rc<Reports>,
+    damage: Rc<DamageReporter>,
+    undone: Rc<UndoneLogs>,
+}
+
+impl Assessor {
+    pub fn new(
+        cx: &Rc<Context>,
+        snapshot_sockets: &Rc<SnapshotSockets>,
+        reports: &Rc<Reports>,
+        damage: &Rc<DamageReporter>,
+        undone: &Rc<UndoneLogs>,
+    ) -> Rc<Self> {
+        let this = Rc::new(Self {
+            cx: cx.clone(),
+            snapshot_sockets: snapshot_sockets.clone(),
+            reports: reports.clone(),
+            damage: damage.clone(),
+            undone: undone.clone(),
+        });
+        cx.peers.serve(&this, Self::list_holdings);
+        cx.peers.serve(&this, Self::list_holdings_part);
+        cx.peers.serve(&this, Self::examine);
+        this
     }
 
     async fn take_inventory<'a>(&self, view: &'a View, leaving: &'a [NodeId]) -> Inventory<'a> {
@@ -234,14 +260,14 @@ impl Node {
 
     /// None if the catalog doesn't answer, since a keeper's remains of it may lack a publication.
     async fn unpublished_disks(&self) -> Vec<DiskId> {
-        let deadline = self.rt().now() + CATALOG_TIMEOUT;
-        match self.rt().deadline(deadline, self.catalog.unpublished(deadline)).await {
+        let deadline = self.cx.rt().now() + CATALOG_TIMEOUT;
+        match self.cx.rt().deadline(deadline, self.cx.catalog.unpublished(deadline)).await {
             Ok(Ok(disks)) => disks.into_iter().map(|disk| DiskId(disk.id)).collect(),
             _ => Vec::new(),
         }
     }
 
-    pub(crate) async fn work_out_stakes(&self, view: &View, leaving: &[NodeId]) -> Stakes {
+    pub async fn work_out_stakes(&self, view: &View, leaving: &[NodeId]) -> Stakes {
         let (inventory, mut disks) = self.settled_inventory(view, leaving).await;
         let is_unborn = |disk: &&DiskId| inventory.is_blank(**disk) && !inventory.listed.contains_key(disk);
         let unborn = BTreeSet::from_iter(disks.iter().filter(is_unborn).map(|disk| disk.0));
@@ -314,22 +340,22 @@ impl Node {
         if !answers.may_leave_too_few_copies() {
             return Vec::new();
         }
-        let (view, deadline) = (answers.view, self.rt().now() + READING_TIMEOUT);
+        let (view, deadline) = (answers.view, self.cx.rt().now() + READING_TIMEOUT);
         let staying = view.members.iter().filter(|member| !answers.is_absent(member)).map(|member| member.id);
         let mut unread = Vec::from_iter(staying.filter(|node| answers.holdings[node].may_have_lost_copies));
         let mut with_closed_drives = Vec::new();
         loop {
-            let reports = self.reports(view, |member| unread.contains(&member.id), &[]).await;
+            let reports = self.reports.gather(view, |member| unread.contains(&member.id), &[]).await;
             for (member, report) in view.members.iter().zip(reports) {
                 if let Some(report) = report.filter(|it| !it.holder.has_unread_copies) {
                     unread.retain(|&node| node != member.id);
                     with_closed_drives.extend((!report.holder.all_drives_serve).then_some(member.id));
                 }
             }
-            if unread.is_empty() || self.rt().now() >= deadline {
+            if unread.is_empty() || self.cx.rt().now() >= deadline {
                 return [unread, with_closed_drives].concat();
             }
-            self.rt().sleep(READING_POLL).await;
+            self.cx.rt().sleep(READING_POLL).await;
         }
     }
 
@@ -352,20 +378,20 @@ impl Node {
             }
         }
         // This node leads the reading, since a keeper of an older release can't be asked to.
-        let unread = Unread { nodes: unread, run: self.rt().random() };
-        let deadline = self.rt().now() + PROOF_TIMEOUT;
+        let unread = Unread { nodes: unread, run: self.cx.rt().random() };
+        let deadline = self.cx.rt().now() + PROOF_TIMEOUT;
         let unless_proven = async |disk: DiskId| {
             let left = &logs[&disk.into()];
-            let Some(keeper) = left.best_keeper(disk.into()).filter(|_| self.rt().now() < deadline) else {
+            let Some(keeper) = left.best_keeper(disk.into()).filter(|_| self.cx.rt().now() < deadline) else {
                 return Some(disk);
             };
             let request = left.examination(disk, absent, running);
             let verdict =
-                self.rt().deadline(deadline, self.judge_by_mark_of(keeper, &request, Some(&unread))).await;
+                self.cx.rt().deadline(deadline, self.judge_by_mark_of(keeper, &request, Some(&unread))).await;
             (!matches!(verdict, Ok(Verdict::Safe))).then_some(disk)
         };
         let looks = stream::iter(in_doubt).map(unless_proven);
-        let at_once = DISKS_PER_NODE.min(self.rt().bounds().long_calls);
+        let at_once = DISKS_PER_NODE.min(self.cx.rt().bounds().long_calls);
         looks.buffer_unordered(at_once).filter_map(std::future::ready).collect().await
     }
 
@@ -375,8 +401,8 @@ impl Node {
         &self,
         logs: &BTreeMap<LogId, Remainder>,
     ) -> (BTreeMap<DiskId, Recalled>, Vec<u64>) {
-        let deadline = self.rt().now() + CATALOG_TIMEOUT;
-        if let Ok(Ok(disks)) = self.rt().deadline(deadline, self.catalog.list(deadline)).await {
+        let deadline = self.cx.rt().now() + CATALOG_TIMEOUT;
+        if let Ok(Ok(disks)) = self.cx.rt().deadline(deadline, self.cx.catalog.list(deadline)).await {
             return (disks.into_iter().map(|disk| (DiskId(disk.id), disk.into())).collect(), Vec::new());
         }
         let recall = async |shard| {
@@ -400,12 +426,12 @@ impl Node {
 
     /// A disk that has been deleted since the members answered looks like one that is lost.
     async fn strike_off_deleted(&self, stakes: &mut Stakes) {
-        let deadline = self.rt().now() + CATALOG_TIMEOUT;
+        let deadline = self.cx.rt().now() + CATALOG_TIMEOUT;
         let lists = [&mut stakes.last_copies, &mut stakes.latest_writes, &mut stakes.unexamined];
         let named: BTreeSet<_> = lists.iter().flat_map(|list| list.iter().map(|disk| disk.id)).collect();
         let mut dead = BTreeSet::new();
         for id in named {
-            match self.rt().deadline(deadline, self.catalog.fate(DiskId(id), deadline)).await {
+            match self.cx.rt().deadline(deadline, self.cx.catalog.fate(DiskId(id), deadline)).await {
                 Ok(Ok(Fate::Dead)) => _ = dead.insert(id),
                 Ok(Ok(_)) => {}
                 _ => break,
@@ -417,7 +443,7 @@ impl Node {
     }
 
     async fn checkpoint_of(&self, shard: LogId, left: &Remainder) -> Option<Bytes> {
-        Some(self.logs.read_mark_from(left.best_keeper(shard)?, shard).await?.state)
+        Some(self.cx.logs.read_mark_from(left.best_keeper(shard)?, shard).await?.state)
     }
 
     async fn examine_all(
@@ -437,27 +463,28 @@ impl Node {
             }
         }
         let examine = async |keeper, disk: DiskId, deadline: &Cell<Instant>| {
-            let left = deadline.get().max(self.rt().now()) - self.rt().now();
+            let left = deadline.get().max(self.cx.rt().now()) - self.cx.rt().now();
             if left.is_zero() {
                 return (disk, Verdict::Unknown);
             }
             let request = logs[&disk.into()].examination(disk, absent, running);
             let verdict = self
+                .cx
                 .peers
                 .call(keeper, request.with(WhileAlive { timeout: left, silence: SILENCE }))
                 .await
                 .unwrap_or(Verdict::Unknown);
             // A new epoch may have outdated the earlier verdicts, so those mustn't get any older.
-            if !matches!(verdict, Verdict::Unknown) && self.peers.view().number == view.number {
-                deadline.set(self.rt().now() + EXAMINATION_TIMEOUT);
+            if !matches!(verdict, Verdict::Unknown) && self.cx.peers.view().number == view.number {
+                deadline.set(self.cx.rt().now() + EXAMINATION_TIMEOUT);
             }
             (disk, verdict)
         };
         let shares = by_keeper.into_iter().map(async |(keeper, disks)| {
-            let deadline = Cell::new(self.rt().now() + EXAMINATION_TIMEOUT);
+            let deadline = Cell::new(self.cx.rt().now() + EXAMINATION_TIMEOUT);
             let calls = stream::iter(disks).map(|disk| examine(keeper, disk, &deadline));
             calls
-                .buffer_unordered(DISKS_PER_NODE.min(self.rt().bounds().long_calls))
+                .buffer_unordered(DISKS_PER_NODE.min(self.cx.rt().bounds().long_calls))
                 .collect::<Vec<_>>()
                 .await
         });

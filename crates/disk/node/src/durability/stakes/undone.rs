@@ -5,6 +5,7 @@
 
 use std::cell::{Cell, RefCell};
 use std::collections::BTreeMap;
+use std::rc::Rc;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -12,12 +13,12 @@ use kelpie_env::{Folder, small_file};
 use kelpie_log::KeptLog;
 use kelpie_types::{LogId, codec};
 
-use crate::Node;
+use crate::wiring::context::Context;
 
 const FILE: &str = "undone-logs";
 const LOAD_TIMEOUT: Duration = Duration::from_secs(1);
 
-pub(crate) struct UndoneLogs {
+pub(super) struct Note {
     /// Each with its [`state_of`] at the time.
     logs: RefCell<BTreeMap<LogId, Bytes>>,
     is_outdated: Cell<bool>,
@@ -29,7 +30,7 @@ fn state_of(kept: &KeptLog) -> Bytes {
     codec::encode(&(&kept.roster, kept.checkpoint))
 }
 
-impl UndoneLogs {
+impl Note {
     async fn load(folder: &dyn Folder) -> Self {
         let stored = small_file::load(folder, FILE).await.ok().flatten();
         let logs = stored.and_then(|bytes| codec::decode(&bytes).ok()).unwrap_or_default();
@@ -41,16 +42,26 @@ impl UndoneLogs {
     }
 }
 
-impl Node {
+/// Keeps the note, which is read from its file when it is first needed.
+pub(crate) struct UndoneLogs {
+    cx: Rc<Context>,
+    note: tokio::sync::OnceCell<Note>,
+}
+
+impl UndoneLogs {
+    pub fn new(cx: &Rc<Context>) -> Rc<Self> {
+        Rc::new(Self { cx: cx.clone(), note: tokio::sync::OnceCell::default() })
+    }
+
     /// `None` while the drive keeps the note waiting, which mustn't make the node seem silent.
-    pub(super) async fn undone_logs(&self) -> Option<&UndoneLogs> {
-        let load = self.undone_logs.get_or_init(|| UndoneLogs::load(&*self.folder));
-        self.rt().timeout(LOAD_TIMEOUT, load).await.ok()
+    pub(super) async fn note(&self) -> Option<&Note> {
+        let load = self.note.get_or_init(|| Note::load(&*self.cx.folder));
+        self.cx.rt().timeout(LOAD_TIMEOUT, load).await.ok()
     }
 
     /// The calls that come during one save share the next.
-    pub(crate) async fn store_undone_logs(&self) {
-        let Some(undone) = self.undone_logs().await else { return };
+    pub async fn store(&self) {
+        let Some(undone) = self.note().await else { return };
         undone.is_outdated.set(true);
         let _turn = undone.saving.lock().await;
         if !undone.is_outdated.take() {
@@ -59,11 +70,11 @@ impl Node {
         let look = |keeper: &kelpie_log::Keeper| {
             Vec::from_iter(keeper.kept_logs().into_iter().map(|kept| (keeper.is_set_aside(kept.log), kept)))
         };
-        let mut logs = self.keeper.read(look).await;
+        let mut logs = self.cx.keeper.read(look).await;
         logs.retain(|(is_set_aside, kept)| *is_set_aside || undone.has(kept));
         undone.logs.replace(logs.iter().map(|(_, kept)| (kept.log, state_of(kept))).collect());
         let bytes = codec::encode(&*undone.logs.borrow());
-        if let Err(error) = small_file::save(&*self.folder, FILE, &bytes).await {
+        if let Err(error) = small_file::save(&*self.cx.folder, FILE, &bytes).await {
             tracing::debug!(%error, "can't store which logs are set aside");
         }
     }

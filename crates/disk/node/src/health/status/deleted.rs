@@ -14,14 +14,14 @@ use kelpie_peers::{Call, Kind, Once};
 use kelpie_types::{DiskId, LogId, NodeId};
 use serde::{Deserialize, Serialize};
 
-use crate::Node;
+use super::StatusCollector;
 
 /// With more stranded disks than this, some are surely real.
 const DISKS_MAX: usize = 4096;
 
 /// Asks which of these disks are dead, by what a node keeps of the catalog.
 #[derive(Serialize, Deserialize)]
-pub(crate) struct RecallDeaths(BTreeSet<DiskId>);
+pub(super) struct RecallDeaths(BTreeSet<DiskId>);
 
 impl Call for RecallDeaths {
     const KIND: Kind = Kind::RecallDeaths;
@@ -30,7 +30,7 @@ impl Call for RecallDeaths {
 
 /// Asks a keeper for its report, with none of the `dead` among the stranded.
 #[derive(Serialize, Deserialize)]
-pub(crate) struct ReportOnLiving {
+pub(super) struct ReportOnLiving {
     absent: Vec<NodeId>,
     dead: BTreeSet<LogId>,
 }
@@ -47,7 +47,7 @@ pub(super) struct Testimony<'a> {
     pub report: KeeperReport,
 }
 
-impl Node {
+impl StatusCollector {
     /// A report stays as it is unless its keeper replaces it in time, so no silence hides a warning.
     pub(super) async fn leave_out_deleted(&self, testimonies: &mut [Testimony<'_>], deadline: Instant) {
         let reports = || testimonies.iter().map(|it| &it.report);
@@ -58,11 +58,11 @@ impl Node {
         if !(1..=DISKS_MAX).contains(&disks.len()) || is_forked {
             return;
         }
-        let limit = (deadline.max(self.rt().now()) - self.rt().now()) / 2;
+        let limit = (deadline.max(self.cx.rt().now()) - self.cx.rt().now()) / 2;
         let catalog = testimonies.iter().filter(|it| !it.report.shards.is_empty()).map(|it| it.keeper);
-        let recall = |node| self.peers.call(node, RecallDeaths(disks.clone()).with(Once(limit)));
+        let recall = |node| self.cx.peers.call(node, RecallDeaths(disks.clone()).with(Once(limit)));
         let recalls =
-            BTreeSet::from_iter(catalog).into_iter().map(|node| self.rt().timeout(limit, recall(node)));
+            BTreeSet::from_iter(catalog).into_iter().map(|node| self.cx.rt().timeout(limit, recall(node)));
         let dead = join_all(recalls).await.into_iter().flatten().flatten().flatten();
         let dead = BTreeSet::from_iter(dead.map(LogId::from));
         let mistaken =
@@ -70,7 +70,7 @@ impl Node {
         join_all(mistaken.map(async |it| {
             let request = ReportOnLiving { absent: it.absent.into(), dead: dead.clone() };
             if let Ok(Ok(report)) =
-                self.rt().timeout(limit, self.peers.call(it.keeper, request.with(Once(limit)))).await
+                self.cx.rt().timeout(limit, self.cx.peers.call(it.keeper, request.with(Once(limit)))).await
             {
                 it.report = report;
             }
@@ -78,21 +78,21 @@ impl Node {
         .await;
     }
 
-    pub(crate) async fn recall_deaths(
+    pub(super) async fn recall_deaths(
         self: Rc<Self>,
         _: NodeId,
         RecallDeaths(disks): RecallDeaths,
     ) -> Vec<DiskId> {
         let recall = async |shard| {
-            let records = self.keeper.read(move |keeper| keeper.record_heads(shard)).await;
+            let records = self.cx.keeper.read(move |keeper| keeper.record_heads(shard)).await;
             let records = records.into_iter().map(|(_, head)| head).collect();
-            let mark = self.logs.read_mark_from(self.peers.me(), shard).await?;
+            let mark = self.cx.logs.read_mark_from(self.cx.peers.me(), shard).await?;
             Catalog::dead_in(shard, &mark.state, &records, &disks)
         };
         join_all((0..SHARDS).map(LogId).map(recall)).await.into_iter().flatten().flatten().collect()
     }
 
-    pub(crate) async fn report_on_living(self: Rc<Self>, _: NodeId, request: ReportOnLiving) -> KeeperReport {
-        self.keeper.read(move |keeper| keeper.report_without(&request.absent, &request.dead)).await
+    pub(super) async fn report_on_living(self: Rc<Self>, _: NodeId, request: ReportOnLiving) -> KeeperReport {
+        self.cx.keeper.read(move |keeper| keeper.report_without(&request.absent, &request.dead)).await
     }
 }

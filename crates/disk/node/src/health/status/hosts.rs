@@ -8,28 +8,25 @@ use kelpie_node_api::Advice;
 
 use super::problems::SENTENCES_MAX;
 use super::{RollCall, list_some};
-use crate::Node;
+use crate::wiring::context::Context;
 
-impl Node {
-    pub(crate) fn host_warnings(&self) -> Vec<String> {
-        let me = self.membership.name();
-        // The logs are there, and so may be files that aren't Kelpie's. A node's usage counts neither.
-        let file_system = kelpie_epoch::Usage::new(self.folder.used_space(), self.folder.free_space());
-        let fullness = file_system.is_nearly_full().then(|| {
-            format!(
-                "the file system of {me}'s data folder is nearly full ({:.0}%), and writes stop when it is; {}", 100.0 * file_system.fullness(), Advice::MakeRoomForLogs
-            )
-        });
-        let naming = self.membership.unused_name().map(|unused| {
-            format!(
-                "{me} was started as {unused}, but a member keeps its name. {}",
-                Advice::SetName { node: me }
-            )
-        });
-        let refusal = self.membership.recent_refusal().map(|wrong| wrong.to_string());
-        let anchor = self.membership.is_anchor_no_evidence().then(|| NO_EVIDENCE.into());
-        [fullness, naming, self.membership.host_warning(), refusal, anchor].into_iter().flatten().collect()
-    }
+pub(crate) fn host_warnings(cx: &Context) -> Vec<String> {
+    let me = cx.membership.name();
+    // The logs are there, and so may be files that aren't Kelpie's. A node's usage counts neither.
+    let file_system = kelpie_epoch::Usage::new(cx.folder.used_space(), cx.folder.free_space());
+    let fullness = file_system.is_nearly_full().then(|| {
+        format!(
+            "the file system of {me}'s data folder is nearly full ({:.0}%), and writes stop when it is; {}",
+            100.0 * file_system.fullness(),
+            Advice::MakeRoomForLogs
+        )
+    });
+    let naming = cx.membership.unused_name().map(|unused| {
+        format!("{me} was started as {unused}, but a member keeps its name. {}", Advice::SetName { node: me })
+    });
+    let refusal = cx.membership.recent_refusal().map(|wrong| wrong.to_string());
+    let anchor = cx.membership.is_anchor_no_evidence().then(|| NO_EVIDENCE.into());
+    [fullness, naming, cx.membership.host_warning(), refusal, anchor].into_iter().flatten().collect()
 }
 
 impl RollCall<'_> {

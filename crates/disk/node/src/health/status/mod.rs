@@ -7,7 +7,9 @@ mod hosts;
 mod problems;
 mod resume;
 
+use std::cell::Cell;
 use std::collections::{BTreeMap, BTreeSet};
+use std::rc::Rc;
 use std::time::Duration;
 
 use futures::future::join_all;
@@ -20,12 +22,14 @@ use kelpie_node_api::{Advice, Health, Status};
 use kelpie_types::{LogId, NodeId};
 
 use self::deleted::Testimony;
+pub(crate) use self::hosts::host_warnings;
 pub(crate) use self::problems::list_some;
-use crate::Node;
-use crate::health::report::{NodeReport, SECOND_PATIENCE, STOPPED_MAX};
+use crate::health::report::{NodeReport, STOPPED_MAX};
+use crate::health::reports::{Reports, SECOND_REPORT_TIMEOUT};
+use crate::wiring::context::Context;
 
 /// A status is promised within two seconds.
-const PATIENCE: Duration = Duration::from_millis(1950);
+const STATUS_TIMEOUT: Duration = Duration::from_millis(1950);
 
 /// The pauses before each further look, while nothing is wrong but that keepers' seats wait.
 const PAUSES_FOR_SEATS: [Duration; 3] =
@@ -157,15 +161,31 @@ impl RollCall<'_> {
     }
 }
 
-impl Node {
+/// Puts a status together.
+pub(crate) struct StatusCollector {
+    cx: Rc<Context>,
+    reports: Rc<Reports>,
+    /// The last epoch that every node has told this one that it has.
+    epoch_known_to_all: Cell<u64>,
+}
+
+impl StatusCollector {
+    pub fn new(cx: &Rc<Context>, reports: &Rc<Reports>) -> Rc<Self> {
+        let this =
+            Rc::new(Self { cx: cx.clone(), reports: reports.clone(), epoch_known_to_all: Cell::default() });
+        cx.peers.serve(&this, Self::report_on_living);
+        cx.peers.serve(&this, Self::recall_deaths);
+        this
+    }
+
     /// Seats wait for a moment whenever a disk is created or changes gateways, and a keeper can't tell that from a fault.
     /// So they are looked at again. Nothing is excused: the answer is always one whole look, the latest.
-    pub(crate) async fn settled_status(&self) -> Status {
-        let rt = self.rt();
-        let look = async || self.look(&self.peers.view(), Scope::Everything).await;
+    pub async fn settled(&self) -> Status {
+        let rt = self.cx.rt();
+        let look = async || self.look(&self.cx.peers.view(), Scope::Everything).await;
         let began = rt.now();
         let mut latest = look().await;
-        let (deadline, time_to_look) = (began + PATIENCE, rt.now() - began);
+        let (deadline, time_to_look) = (began + STATUS_TIMEOUT, rt.now() - began);
         for pause in PAUSES_FOR_SEATS {
             if !latest.do_only_seats_wait || rt.now() + pause + time_to_look > deadline {
                 break;
@@ -177,20 +197,20 @@ impl Node {
         latest.status
     }
 
-    pub(crate) async fn look_without_losses(&self, view: &View) -> Look {
+    pub async fn look_without_losses(&self, view: &View) -> Look {
         self.look(view, Scope::WithoutLosses).await
     }
 
     async fn look(&self, view: &View, scope: Scope) -> Look {
-        let deadline = self.rt().now() + PATIENCE;
+        let deadline = self.cx.rt().now() + STATUS_TIMEOUT;
         let reports = self.current_reports(view);
-        let ((reports, are_outdated), awaited) = futures::join!(reports, self.membership.awaited_voters());
-        let suspects = self.membership.suspects();
-        let ((emptied, reached, running), is_congested) = (Default::default(), self.peers.is_congested());
+        let ((reports, are_outdated), awaited) = futures::join!(reports, self.cx.membership.awaited_voters());
+        let suspects = self.cx.membership.suspects();
+        let ((emptied, reached, running), is_congested) = (Default::default(), self.cx.peers.is_congested());
         let mut roll = RollCall { view, reports, awaited, suspects, emptied, reached, running, is_congested };
-        roll.running = roll.running_unheard(&self.membership.heard());
+        roll.running = roll.running_unheard(&self.cx.membership.heard());
         let of_those_out =
-            self.reports(view, |member| view.losses.accepted && member.state == State::Out, &[]);
+            self.reports.gather(view, |member| view.losses.accepted && member.state == State::Out, &[]);
         let (stranded, mut reached, of_those_out) =
             futures::join!(self.stranded_logs(&roll, deadline), self.running_after_all(&roll), of_those_out);
         let emptied =
@@ -213,7 +233,7 @@ impl Node {
             problems.push(roll.loss());
             problems.extend(roll.drives_that_may_have_lost_data(&of_those_out));
         }
-        problems.extend(roll.advice_to_resume(&stranded, |node| self.membership.waived_life(node)));
+        problems.extend(roll.advice_to_resume(&stranded, |node| self.cx.membership.waived_life(node)));
         problems.extend(roll.advice_to_lagging_voters());
         problems.extend(roll.waits(&stranded));
         problems.extend(roll.absences());
@@ -221,8 +241,9 @@ impl Node {
         if scope == Scope::Everything {
             problems.extend(roll.hosts_with_one_hostname());
         }
-        let soon = deadline.min(self.rt().now() + NAMING_TIMEOUT);
-        problems.extend(roll.shortcomings(&self.catalog.recall_names(&roll.disks_of_examples(), soon).await));
+        let soon = deadline.min(self.cx.rt().now() + NAMING_TIMEOUT);
+        problems
+            .extend(roll.shortcomings(&self.cx.catalog.recall_names(&roll.disks_of_examples(), soon).await));
         if are_outdated {
             problems.push("some nodes were too slow to report again, now that all have the epoch".into());
         }
@@ -268,11 +289,11 @@ impl Node {
     /// So reports show that all is well only if everybody was known to have the epoch before the first was made.
     /// Also says whether some are from before that, for want of time.
     async fn current_reports(&self, view: &View) -> (Vec<Option<NodeReport>>, bool) {
-        let deadline = self.rt().now() + (PATIENCE - SECOND_PATIENCE);
+        let deadline = self.cx.rt().now() + (STATUS_TIMEOUT - SECOND_REPORT_TIMEOUT);
         // While agreement is halted, a node that is down may well be back. The operator must see that.
         let is_asked = |member: &Member| member.state != State::Out;
         let was_known_to_all = self.epoch_known_to_all.get() == view.number;
-        let reports = self.reports(view, is_asked, &[]).await;
+        let reports = self.reports.gather(view, is_asked, &[]).await;
         let has_epoch = |(member, report): (&Member, &Option<NodeReport>)| {
             !is_asked(member) || report.as_ref().is_some_and(|report| report.epoch == view.number)
         };
@@ -281,8 +302,8 @@ impl Node {
         }
         self.epoch_known_to_all.set(view.number);
         let again = view.members.iter().map(async |member| {
-            let report = is_asked(member).then(|| self.ask_for_report(member.id, Vec::new()))?;
-            self.rt().deadline(deadline, report).await.ok()?
+            let report = is_asked(member).then(|| self.reports.ask(member.id, Vec::new()))?;
+            self.cx.rt().deadline(deadline, report).await.ok()?
         });
         let both: Vec<_> = join_all(again).await.into_iter().zip(reports).collect();
         let are_outdated = both.iter().any(|(second, first)| second.is_none() && first.is_some());
@@ -297,7 +318,7 @@ impl Node {
         let mut again = Vec::new();
         if !silent.is_empty() {
             let is_heard = |member: &Member| member.state == State::Up && !silent.contains(&member.id);
-            again = self.reports(roll.view, is_heard, &silent).await;
+            again = self.reports.gather(roll.view, is_heard, &silent).await;
         }
         let mut testimonies = Vec::new();
         for (reports, absent) in [(&roll.reports, &[][..]), (&again, &silent)] {
@@ -321,8 +342,8 @@ impl Node {
         }
         let looks = roll.unheard().map(async |&Member { id, .. }| {
             let (is_pinged, found) = futures::join!(
-                self.peers.ping(id, SECOND_PATIENCE),
-                self.membership.whereabouts(id, SECOND_PATIENCE)
+                self.cx.peers.ping(id, SECOND_REPORT_TIMEOUT),
+                self.cx.membership.whereabouts(id, SECOND_REPORT_TIMEOUT)
             );
             (id, found.max(if is_pinged { Whereabouts::Running } else { Whereabouts::Silent }))
         });
@@ -345,7 +366,7 @@ impl Node {
 
     async fn name_logs(&self, logs: BTreeSet<LogId>, deadline: Instant) -> Vec<String> {
         let disks: Vec<_> = logs.iter().filter_map(|log| log.disk()).collect();
-        let names = self.catalog.recall_names(&disks, deadline).await;
+        let names = self.cx.catalog.recall_names(&disks, deadline).await;
         let name = |log: LogId| match log.disk().map(|disk| names.get(&disk)) {
             Some(Some(name)) => format!("disk {name}"),
             Some(None) => format!("the disk with id {}", log.0),
