@@ -241,6 +241,67 @@ fn a_cluster_whose_volumes_are_all_restored_serves_the_backup_only_when_told_to(
     });
 }
 
+/// Every host is restored to a backup from before one was removed. Gives whether that one is a member again.
+async fn restore_a_removed_host(cluster: &Cluster, are_anchors_deleted: bool) -> bool {
+    let backups = back_up(cluster);
+    cluster.machine(4).power_cut();
+    cluster.sleep(secs(10)).await;
+    administer(cluster, ClusterCommand::Remove { nodes: vec!["n4".into()], yes: true }).await;
+    cluster.sleep(secs(10)).await;
+    cut_power(cluster);
+    put_back(cluster, &ALL, &backups, Drive::restore_volume);
+    if are_anchors_deleted {
+        cluster.nodes().for_each(|node| cluster.machine(node).anchor().wipe());
+    }
+    start(cluster, &ALL).await;
+    confirm_and_accept_loss(cluster).await;
+    status(cluster, 0).await.nodes.len() == ALL.len()
+}
+
+// Known issue: bug 3220.
+#[test]
+#[should_panic(expected = "a restored host is left out")]
+fn a_restore_takes_up_a_host_that_was_removed_since_the_backup() {
+    with_disk(0, async |cluster| {
+        assert!(restore_a_removed_host(cluster, false).await, "a restored host is left out");
+    });
+}
+
+#[test]
+fn a_restore_without_anchors_takes_up_a_host_that_was_removed_since_the_backup() {
+    with_disk(0, async |cluster| {
+        assert!(restore_a_removed_host(cluster, true).await);
+        expect_health(cluster, 1).await;
+    });
+}
+
+// Known issue: bug 3221.
+#[test]
+#[should_panic(expected = "a stray asks for a loss")]
+fn a_later_folder_with_the_log_of_an_undone_disk_asks_for_no_loss() {
+    with_disk(0, async |cluster| {
+        let backups = back_up(cluster);
+        write_slots(&create(cluster, "undone", 0).await, SLOTS, 2).await;
+        cluster.sleep(4 * QUIET).await;
+        cut_power(cluster);
+        let later = back_up(cluster);
+        put_back(cluster, &ALL, &backups, Drive::restore_volume);
+        start(cluster, &ALL).await;
+        confirm_and_accept_loss(cluster).await;
+        expect_health(cluster, 1).await;
+
+        cluster.machine(4).power_cut();
+        put_back(cluster, &[4], &later, Drive::restore_volume);
+        start(cluster, &[4]).await;
+        cluster.sleep(secs(60)).await;
+        let problems = status(cluster, 0).await.problems;
+        assert!(
+            !problems.iter().any(|it| it.contains("accept-loss")),
+            "a stray asks for a loss: {problems:?}"
+        );
+    });
+}
+
 /// Two hosts go back whole, which alone would be unseen.
 #[test]
 fn three_volumes_stop_a_restore_that_mixes_them_with_images() {

@@ -4,7 +4,7 @@ use kelpie_membership::{Config, Release};
 use kelpie_node_api::ClusterCommand;
 use kelpie_sim::{Cluster, Layout};
 
-use crate::resuming::status;
+use crate::resuming::{cut_power, status};
 use crate::rig::*;
 
 fn last_release(config: &mut Config) {
@@ -106,5 +106,22 @@ fn a_host_that_is_converted_on_a_false_word_never_serves_beside_format_10() {
         // The converted host would find nothing to raise.
         assert_eq!(cluster.server(0).administer(ClusterCommand::Upgrade).await, Some(Ok(())));
         restart(cluster, 0..6, this_release).await;
+    });
+}
+
+// Known issue: bug 3223.
+#[test]
+#[should_panic(expected = "one removal isn't enough")]
+fn a_host_that_is_gone_after_a_power_cut_which_began_the_upgrade_can_be_removed() {
+    Cluster::simulate(0, Layout { newest_format: 11, ..Layout::of(6) }, async |cluster| {
+        restart(&cluster, 0..6, last_release).await;
+        let voters = cluster.until_healthy(RECOVERY).await.voters;
+        let (early, gone): (Vec<_>, Vec<_>) =
+            cluster.nodes().partition(|&node| voters.contains(&cluster.member(node).name));
+        cut_power(&cluster);
+        restart(&cluster, early.clone(), this_release).await;
+        let nodes = vec![cluster.member(gone[0]).name.clone()];
+        let outcome = cluster.server(early[0]).administer(ClusterCommand::Remove { nodes, yes: true }).await;
+        assert_eq!(outcome, Some(Ok(())), "one removal isn't enough");
     });
 }

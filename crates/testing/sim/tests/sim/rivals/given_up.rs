@@ -125,6 +125,26 @@ fn a_tenth_of_the_hosts_go_on_once_the_rest_are_said_to_be_destroyed() {
     });
 }
 
+// Known issue: bug 3224. The loss leaves just enough hosts, and one of them is then emptied.
+#[test]
+#[should_panic(expected = "they resume unasked")]
+fn an_empty_folder_under_a_survivors_name_lets_no_given_up_hosts_restart() {
+    Cluster::simulate(0, Layout::of(6), async |cluster| {
+        let (left, lost, export) = lose_all_but(&cluster, 1).await;
+        let start_beside = |node: usize, peer: usize| {
+            cluster.start_with(node, |it| it.join = vec![cluster.machine(peer).address()]);
+        };
+        (6..8).for_each(|host| start_beside(cluster.add(host), left[0]));
+        give_up(&cluster, left[0], &lost).await;
+        cluster.sleep(secs(60)).await;
+        cluster.nodes().for_each(|node| cluster.machine(node).power_cut());
+        cluster.destroy(left[0]);
+        start_beside(left[0], lost[0]);
+        start(&cluster, &lost).await;
+        assert!(open_in_time(&cluster, &export, lost[0]).await.is_none(), "they resume unasked");
+    });
+}
+
 /// Any of those that are given up may boot into 0.3.0, which restarts with a majority.
 #[test]
 fn until_the_upgrade_a_loss_must_leave_half_of_the_hosts() {
