@@ -37,7 +37,18 @@ All but 3221 came from reading what a rule assumes, and none from random faults.
 | Hosts that were given up booted alone: three or four of five, five of six, six of seven | They served nothing, and exited on meeting the survivors. In format 11, a loss of four of seven was refused. |
 | 0.3.0 on format 10 under load, then `--convert` through six power cuts | Each refusal left the folder unchanged, and every write was there. |
 
+## The repeat
+
+At `8d30cf19`, which has the fix of bug 3222, six trials ran again: the three of random rounds, the hung anchors, the read-only drive and the lost anchors. They had about 77,000 writes, and no wrong read. Two reported a failure.
+
+| Trial | Why |
+|---|---|
+| Rounds through the upgrade | Two hosts were accused in a round that hadn't touched them. One had been rolled back and the other's anchor moved in earlier rounds, and both had run 0.3.0 since. So the accusations were right, and the trial's rule was too simple. |
+| Three lost anchors | The runbook's `accept-loss` was refused for two histories, since another keeper was ahead of the three. In two trials that brought this about with unanswered writes, `--keep` with both sides found every write, as `status` advises. The runbook now says so. |
+
 ## Verdicts
+
+These are for `1000d8d0` and `19014d4b`.
 
 | Verdict | Promises |
 |---|---|
