@@ -10,7 +10,7 @@ use std::fmt::Display;
 use std::time::UNIX_EPOCH;
 
 use futures::{StreamExt, TryStreamExt, stream};
-use kelpie_http_api::Client;
+use kelpie_client::Client;
 use kelpie_node_api::{Refusal, SnapshotInfo, check_name};
 use serde::Serialize;
 

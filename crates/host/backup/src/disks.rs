@@ -4,7 +4,7 @@ use std::cell::Cell;
 use std::time::Duration;
 
 use bytes::Bytes;
-use kelpie_http_api::{CHUNK_SIZE, Client, ClientError, Fault, Reply, Request, Run, Session, nonzero_ranges};
+use kelpie_client::{CHUNK_SIZE, Client, ClientError, Fault, Reply, Request, Run, Session, nonzero_ranges};
 use kelpie_node_api::{DiffPage, DiskCommand, DiskDetails, Refusal, SnapshotInfo, Ticket};
 use tokio::sync::Mutex;
 

@@ -1,6 +1,6 @@
 //! The ways in which a backup or a restore fails.
 
-use kelpie_http_api::ClientError;
+use kelpie_client::ClientError;
 use kelpie_node_api::Refusal;
 
 pub type Result<T = ()> = std::result::Result<T, Error>;

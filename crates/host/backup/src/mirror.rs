@@ -10,7 +10,7 @@
 use std::cell::Cell;
 use std::ops::Range;
 
-use kelpie_http_api::{Client, ClientError, Fault, Request};
+use kelpie_client::{Client, ClientError, Fault, Request};
 use kelpie_node_api::{
     CheckOptions, CheckReport, DiffPage, DiskCommand, DiskDetails, Limits, MirrorCommand, Refusal,
     SnapshotInfo, Ticket,

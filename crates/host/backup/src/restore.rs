@@ -13,7 +13,7 @@ use std::cell::Cell;
 use std::time::{Duration, Instant};
 
 use futures::{StreamExt, stream};
-use kelpie_http_api::Client;
+use kelpie_client::Client;
 use kelpie_node_api::{DiskCommand, OutagePolicy, Refusal, ReservationCommand, SnapshotInfo};
 use tokio::sync::mpsc;
 

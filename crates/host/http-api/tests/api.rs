@@ -4,7 +4,8 @@ use std::io::{Read, Write};
 use std::net::{Shutdown, TcpListener, TcpStream};
 use std::time::Instant;
 
-use kelpie_http_api::{Client, ClientError, Fault, Key, Reply, Request, Run, Server};
+use kelpie_client::{Client, ClientError, Fault, Key, Reply, Request, Run};
+use kelpie_http_api::Server;
 use kelpie_node_api::{ClusterCommand, DiskCommand, Error, Health, Refusal};
 use kelpie_stub_node::{Caller, Pretend};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
@@ -78,7 +79,7 @@ async fn errors_say_whether_anything_may_have_changed() {
     // The node changed nothing, but nor has it ended an earlier attempt.
     assert_eq!(
         client.change("a", CREATE).await,
-        Err(kelpie_http_api::ClientError::Unsettled(Fault::Unavailable))
+        Err(kelpie_client::ClientError::Unsettled(Fault::Unavailable))
     );
     assert!(client.change("a", CREATE).await.unwrap_err().may_have_happened());
     node.state().failures = vec![Refusal::Superseded.into(); 3];
@@ -129,7 +130,7 @@ async fn a_dashboards_key_is_good_only_at_the_process_that_gave_it_and_while_its
 
     let wanted = serde_json::from_str(r#"{"name": "junior", "role": "administrator"}"#).unwrap();
     let token = client(&address).create_token(&wanted).await.unwrap().token;
-    let junior = Client::new(&address, kelpie_http_api::Credential::from_token(&token).unwrap());
+    let junior = Client::new(&address, kelpie_client::Credential::from_token(&token).unwrap());
     let key = junior.dashboard_key().await.unwrap();
     assert_eq!(look(&address, &key), 200);
     assert_eq!(Caller::new(&address, SECRET).with_token(&key).call("GET", "/v1/tokens", "").0, 403);
@@ -209,10 +210,7 @@ async fn a_node_that_has_not_joined_says_so() {
     let _running = Server::start::<Pretend>(listener, &Key::new(SECRET), None, "n7").unwrap();
     assert!(!client.about().await.unwrap().joined);
     assert_eq!(client.status().await.unwrap().health, Health::Unavailable);
-    assert_eq!(
-        client.change("a", CREATE).await,
-        Err(kelpie_http_api::ClientError::Unsettled(Fault::Joining))
-    );
+    assert_eq!(client.change("a", CREATE).await, Err(kelpie_client::ClientError::Unsettled(Fault::Joining)));
 }
 
 #[tokio::test]
@@ -240,10 +238,9 @@ async fn a_long_chain_of_endorsements_is_followed_only_if_it_is_whole() {
     let (_node, server, address) = start();
     let caller = Caller::new(&address, SECRET);
     let issued = caller.call("POST", "/v1/tokens", r#"{"name": "old", "role": "viewer"}"#).1;
-    let token = serde_json::from_str::<kelpie_http_api::IssuedToken>(&issued).unwrap().token;
-    let ask = async || {
-        Client::new(&address, kelpie_http_api::Credential::from_token(&token).unwrap()).about().await
-    };
+    let token = serde_json::from_str::<kelpie_client::IssuedToken>(&issued).unwrap().token;
+    let ask =
+        async || Client::new(&address, kelpie_client::Credential::from_token(&token).unwrap()).about().await;
 
     let keys =
         Vec::from_iter([Key::new(SECRET)].into_iter().chain((0..92).map(|it| Key::new(&[b'k', it, b'k']))));

@@ -3,7 +3,7 @@
 use std::fmt::Display;
 use std::path::Path;
 
-use kelpie_http_api::{Changes, ClientError};
+use kelpie_client::{Changes, ClientError};
 use kelpie_node_api::Refusal;
 use serde_json::json;
 

@@ -5,7 +5,7 @@ use std::io::Write;
 use std::os::unix::fs::{OpenOptionsExt, PermissionsExt};
 use std::path::{Path, PathBuf};
 
-use kelpie_http_api::{Client, Credential, Key};
+use kelpie_client::{Client, Credential, Key};
 use kelpie_os::Secret;
 use rustix::fs::{FileType, Mode, fchmod, fstat};
 

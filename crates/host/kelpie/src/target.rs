@@ -4,7 +4,7 @@ use std::path::PathBuf;
 
 use futures::FutureExt;
 use futures::future::select_ok;
-use kelpie_http_api::{Changes, Client, ClientError, Credential, Fault, Key};
+use kelpie_client::{Changes, Client, ClientError, Credential, Fault, Key};
 
 use crate::environment;
 use crate::error::{Context, Error, Result};

@@ -14,13 +14,14 @@ use kelpie_epoch::NEWEST_FORMAT;
 use crate::layouts::Layouts;
 
 /// Whatever a node stores, or sends to a node, a relay or a command, is defined under these.
-const FOLDERS: [&str; 9] = [
+const FOLDERS: [&str; 10] = [
     "base",
     "storage",
     "cluster",
     "disk",
     "host/os",
     "host/vhost",
+    "host/client",
     "host/http-api",
     "host/backup/src/format.rs",
     "host/kelpie/src/node/sockets",

@@ -13,7 +13,8 @@ use std::sync::{Arc, Mutex, MutexGuard};
 
 use bytes::Bytes;
 pub use caller::Caller;
-use kelpie_http_api::{Key, Server};
+use kelpie_client::Key;
+use kelpie_http_api::Server;
 use kelpie_node_api::{
     CheckReport, ClusterCommand, DiskCommand, DiskSummary, Error, Health, IoError, KnownToken, Limits,
     Parent, Refusal, Stakes, Status, check_size,

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use std::rc::Rc;
 
 use fastrand::Rng;
-use kelpie_http_api::{ClientError, Fault};
+use kelpie_client::{ClientError, Fault};
 use kelpie_node_api::{ChangedRange, DiffPage, DiskCommand, DiskDetails, Refusal, SnapshotInfo};
 
 use crate::chain::Links;

@@ -2,14 +2,14 @@
 
 use axum::extract::State;
 use axum::{Extension, Json};
+use kelpie_client::Fault;
+use kelpie_client::protocol::fault::Failure;
 use kelpie_node_api::{Arrival, Control, ReservationCommand, Role, Ticket, TokenInfo};
 
 use super::link::Link;
 use super::policy;
 use super::routes::{Answer, Node};
 use super::strict::Body;
-use crate::Fault;
-use crate::fault::Failure;
 
 /// Gives the node that is asked what a libvirt domain has at the host that is migrating it away. libvirt's hook calls it.
 #[utoipa::path(post, path = "/v1/node/arrivals", request_body = Arrival,
@@ -32,7 +32,7 @@ pub(super) async fn receive<N: Control>(
                  from 0.4.0 on; have the hook run this node's `kelpie`",
                 caller.name
             );
-            return Err(Fault::Forbidden { why });
+            return Err(Fault::Forbidden { why }.into());
         }
         // Only a host that the domain has been offered to knows its run's id.
         arrival.run.get_or_insert_default();

@@ -3,11 +3,11 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use kelpie_client::Fault;
 use kelpie_node_api::{Grantee, KnownToken};
 
 use super::guard::Guard;
 use super::tokens::unix_time;
-use crate::Fault;
 
 /// Nothing announces an expiry, or the retirement of a secret.
 const LOOK_EVERY: Duration = Duration::from_millis(250);

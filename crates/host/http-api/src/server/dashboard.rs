@@ -7,10 +7,10 @@ use aws_lc_rs::hmac;
 use aws_lc_rs::rand::SystemRandom;
 use axum::routing::get;
 use axum::{Extension, Json, Router};
+use kelpie_client::protocol::fault::Failure;
 use kelpie_node_api::KnownToken;
 
 use super::caller::Caller;
-use crate::fault::Failure;
 
 /// A key begins with this much of its owner's digest, so that checking one costs a single MAC.
 const HINT_SIZE: usize = 8;

@@ -2,14 +2,14 @@
 
 use axum::Json;
 use axum::extract::{Path, State};
+use kelpie_client::protocol::fault::Failure;
 use kelpie_node_api::{Control, DiffPage, Error, IoError, Refusal, Volume, check_name};
 use serde::Deserialize;
 use utoipa::IntoParams;
 
+use super::rejection::Rejection;
 use super::routes::Node;
 use super::strict::Query;
-use crate::Fault;
-use crate::fault::Failure;
 
 #[derive(Deserialize, IntoParams)]
 #[into_params(parameter_in = Query)]
@@ -30,7 +30,7 @@ pub(super) async fn diff<N: Control>(
     State(link): Node<N>,
     Path(name): Path<String>,
     Query(Between { old, new, offset }): Query<Between>,
-) -> Result<Json<DiffPage>, Fault> {
+) -> Result<Json<DiffPage>, Rejection> {
     [&name, &new].into_iter().chain(&old).try_for_each(|name| check_name(name))?;
     let page = link.ask(move |node| async move {
         let volume = node.open_by_name(&format!("{name}@{new}")).await?;

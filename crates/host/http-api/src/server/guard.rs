@@ -11,6 +11,8 @@ use axum::http::request::Parts;
 use axum::http::{HeaderValue, Method};
 use axum::middleware::Next;
 use axum::response::{IntoResponse, Response};
+use kelpie_client::Fault;
+use kelpie_client::protocol::credentials::{Token, digest_of};
 use kelpie_node_api::{Control, KnownToken, Role, TokenList};
 use tokio::sync::watch;
 use tokio::time::timeout;
@@ -18,9 +20,8 @@ use tokio::time::timeout;
 use super::caller::{Caller, Source};
 use super::dashboard::DashboardKeys;
 use super::link::Link;
+use super::rejection::Rejection;
 use super::{Connection, READ_LIMIT, ServerKeys, policy};
-use crate::Fault;
-use crate::credentials::{Token, digest_of};
 
 const BODY_SIZE_MAX: usize = 256 << 10;
 /// How long a token that was made at another node may take to be known here.
@@ -151,7 +152,7 @@ pub(super) async fn check<N: Control>(
     };
     let mut response = match admit(&guard, &link, &connection, request, &mut entry).await {
         Ok((caller, request)) => caller.run(next.run(request)).await,
-        Err(fault) => fault.into_response(),
+        Err(fault) => Rejection::from(fault).into_response(),
     };
     let fault = response.extensions().get::<Fault>();
     entry.outcome = fault.map_or_else(|| response.status().to_string(), Fault::to_string);

@@ -6,6 +6,9 @@ use axum::Json;
 use axum::extract::{Path, State};
 use axum::http::header::CONTENT_TYPE;
 use axum::response::IntoResponse;
+use kelpie_client::Fault;
+use kelpie_client::protocol::bodies::SILENT_VOTERS;
+use kelpie_client::protocol::fault::Failure;
 use kelpie_node_api::{
     Control, DiskFilter, DiskLoad, Event, LoadFilter, Loads, Space, TrafficSample, UsageMode, check_name,
 };
@@ -13,11 +16,9 @@ use serde::Deserialize;
 use utoipa::IntoParams;
 
 use super::metrics::{TEXT_FORMAT, heading};
+use super::rejection::Rejection;
 use super::routes::{Answer, Node};
 use super::strict::Query;
-use crate::Fault;
-use crate::bodies::SILENT_VOTERS;
-use crate::fault::Failure;
 
 /// A host has about 70. With more, those that wait longest are shown.
 const DISKS_IN_METRICS_MAX: u32 = 256;
@@ -70,7 +71,7 @@ pub(super) async fn disk_load<N: Control>(State(link): Node<N>, Path(name): Path
     responses((status = 200, body = Vec<Event>, headers(("kelpie-silent-voters" = String,
         description = "The voters that didn't answer. Events that only they saw are missing."))),
         (status = "default", body = Failure)))]
-pub(super) async fn events<N: Control>(State(link): Node<N>) -> Result<impl IntoResponse, Fault> {
+pub(super) async fn events<N: Control>(State(link): Node<N>) -> Result<impl IntoResponse, Rejection> {
     let found = link.ask(|node| async move { node.events().await }).await?;
     Ok(([(SILENT_VOTERS, found.silent_voters.join(" "))], Json(found.events)))
 }
@@ -88,7 +89,7 @@ pub(super) async fn traffic<N: Control>(
 /// The counters of the disks that are open at this node, for Prometheus. They name disks, so they need a token.
 #[utoipa::path(get, path = "/v1/node/disk-metrics",
     responses((status = 200, body = String), (status = "default", body = Failure)))]
-pub(super) async fn disk_metrics<N: Control>(State(link): Node<N>) -> Result<impl IntoResponse, Fault> {
+pub(super) async fn disk_metrics<N: Control>(State(link): Node<N>) -> Result<impl IntoResponse, Rejection> {
     let filter = LoadFilter {
         node: Some(link.about().name),
         limit: Some(DISKS_IN_METRICS_MAX),
@@ -96,7 +97,7 @@ pub(super) async fn disk_metrics<N: Control>(State(link): Node<N>) -> Result<imp
     };
     let loads = link.ask(|node| async move { node.loads(None, &filter).await }).await??;
     if !loads.silent_nodes.is_empty() {
-        return Err(Fault::Busy);
+        return Err(Fault::Busy.into());
     }
     Ok(([(CONTENT_TYPE, TEXT_FORMAT)], DiskMetrics(loads.disks).to_string()))
 }

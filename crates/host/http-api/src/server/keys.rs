@@ -2,12 +2,12 @@
 
 use std::sync::{Arc, Mutex};
 
+use kelpie_client::Key;
+use kelpie_client::protocol::authority::PublicKey;
+use kelpie_client::protocol::credentials::digest_of;
 use kelpie_node_api::{Grantee, KnownToken, Role, TokenInfo};
 
 use super::tls::Issuer;
-use crate::Key;
-use crate::authority::PublicKey;
-use crate::credentials::digest_of;
 
 /// A handle on a running server's keys.
 #[derive(Clone)]

@@ -7,12 +7,12 @@ use std::time::Duration;
 
 use futures::future::LocalBoxFuture;
 use futures::{FutureExt, StreamExt};
+use kelpie_client::{About, Fault, LossPreview};
 use kelpie_node_api::{Control, Error, Refusal, Shares, TokenList};
 use tokio::sync::{Semaphore, mpsc, oneshot, watch};
 
 use super::caller::Caller;
 use super::listings::Listings;
-use crate::{About, Fault, LossPreview};
 
 const QUEUED_MAX: usize = 256;
 const RUNNING_MAX: usize = 256;
@@ -224,7 +224,7 @@ mod tests {
     async fn a_tenant_gets_a_share_of_the_calls_even_if_it_hangs_up_on_them() {
         let (link, _calls) = new::<()>("n0");
         link.joined.store(true, Ordering::Relaxed);
-        let keys = crate::ServerKeys::new(&crate::Key::new(b"secret"));
+        let keys = crate::ServerKeys::new(&kelpie_client::Key::new(b"secret"));
         let guard = Arc::new(Guard::new(keys, link.tokens.subscribe()));
         let mut counts = Vec::new();
         for (number, role) in [(1, Role::Viewer), (2, Role::VmHost), (3, Role::Administrator)] {

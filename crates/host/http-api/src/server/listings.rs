@@ -10,6 +10,7 @@ use std::time::Duration;
 use axum::body::{Body, Bytes};
 use axum::http::header::{CONTENT_LENGTH, CONTENT_TYPE};
 use axum::response::{IntoResponse, Response};
+use kelpie_client::Fault;
 use kelpie_node_api::{Control, DiskFilter, DiskSummary, Share, Shares, Tenant, UsageMode};
 use serde::Serialize;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc};
@@ -18,7 +19,6 @@ use tokio::time::{sleep, timeout};
 use super::READ_LIMIT;
 use super::caller::Caller;
 use super::link::{CALL_LIMIT, Link};
-use crate::Fault;
 
 /// A list of this many disks needs no turn. So libvirt's hook, which lists a host's, waits for nobody.
 const SHORT_LIST_MAX: u32 = 128;

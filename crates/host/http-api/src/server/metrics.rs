@@ -6,16 +6,17 @@ use std::fmt::{self, Display};
 use axum::extract::State;
 use axum::http::header::CONTENT_TYPE;
 use axum::response::IntoResponse;
+use kelpie_client::Fault;
 use kelpie_node_api::{Control, DriveStatus, Histogram, NodeMetrics};
 
+use super::rejection::Rejection;
 use super::routes::Node;
-use crate::Fault;
 
 pub(super) const TEXT_FORMAT: &str = "text/plain; version=0.0.4; charset=utf-8";
 
 /// This node's counters, for Prometheus.
 #[utoipa::path(get, path = "/metrics", security(()), responses((status = 200, body = String)))]
-pub(super) async fn scrape<N: Control>(State(link): Node<N>) -> Result<impl IntoResponse, Fault> {
+pub(super) async fn scrape<N: Control>(State(link): Node<N>) -> Result<impl IntoResponse, Rejection> {
     let _turn = link.scrapes.acquire().await;
     let metrics = match link.ask(|node| async move { node.metrics().await }).await {
         Err(Fault::Joining) => None,

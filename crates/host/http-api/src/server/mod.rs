@@ -13,6 +13,7 @@ mod metrics;
 mod pace;
 mod policy;
 mod redact;
+mod rejection;
 mod routes;
 mod session;
 mod strict;
@@ -32,6 +33,7 @@ use hyper::server::conn::http1;
 use hyper::service::{Service, service_fn};
 use hyper_util::rt::{TokioIo, TokioTimer};
 use hyper_util::service::TowerToHyperService;
+use kelpie_client::Key;
 use kelpie_event_loop::share_of_descriptors;
 use kelpie_node_api::{Control, KnownToken, Role, Tenant};
 use tokio::io::{AsyncRead, AsyncWrite};
@@ -47,7 +49,6 @@ pub use tls::{Certificate, CertificateError};
 
 use self::routes::Routers;
 use self::tls::Acceptor;
-use crate::Key;
 
 const CONNECTIONS_MAX: usize = 512;
 /// For a handshake; for a request's head, counted from the previous reply, and again for its body.

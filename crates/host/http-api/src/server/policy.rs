@@ -1,9 +1,8 @@
 //! What each role may do. A call that isn't named here is for administrators alone.
 
 use axum::http::Method;
+use kelpie_client::Fault;
 use kelpie_node_api::{DiskCommand, GuestSocket, ReservationCommand, Role, TokenInfo, name_at};
-
-use crate::Fault;
 
 /// What a call is about, for a token that is confined to some disks.
 enum Subject {

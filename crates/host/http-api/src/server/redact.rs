@@ -4,9 +4,10 @@ use axum::Extension;
 use axum::extract::Request;
 use axum::middleware::Next;
 use axum::response::{IntoResponse, Response};
+use kelpie_client::Fault;
 use kelpie_node_api::{Parent, Refusal, TokenInfo};
 
-use crate::Fault;
+use super::rejection::Rejection;
 
 /// No disk or snapshot can have this name.
 const HIDDEN: &str = "(hidden)";
@@ -31,7 +32,7 @@ pub(super) async fn refusals(
     match response.extensions().get() {
         Some(Fault::Refused(Refusal::BadSocket { why })) if caller.prefix.is_some() => {
             tracing::info!(who = caller.name, why, "refused a socket");
-            Fault::from(Refusal::BadSocket { why: BAD_SOCKET.into() }).into_response()
+            Rejection::from(Refusal::BadSocket { why: BAD_SOCKET.into() }).into_response()
         }
         _ => response,
     }

@@ -9,6 +9,9 @@ use axum::http::{HeaderMap, uri};
 use axum::response::{Redirect, Response};
 use axum::routing::{get, post};
 use axum::{Extension, Json, Router, middleware};
+use kelpie_client::protocol::bodies::{Execute, Reserve};
+use kelpie_client::protocol::fault::Failure;
+use kelpie_client::{About, Fault, LossPreview};
 use kelpie_node_api::{
     CheckOptions, CheckReport, ClusterCommand, Control, DiskCommand, DiskDetails, DiskFilter, DiskSummary,
     DiskUrl, DriveCommand, Error, Grant, Health, Location, NodeDrives, NodeMetrics, Refusal, SnapshotInfo,
@@ -20,15 +23,13 @@ use utoipa::{IntoParams, OpenApi};
 
 use super::guard::{self, Guard};
 use super::link::Link;
+use super::rejection::{self, Rejection};
 use super::strict::{self, Body, Operations, Query};
 use super::{arrivals, dashboard, diff, insight, metrics, policy, redact, session, tokens};
-use crate::bodies::{Execute, Reserve};
-use crate::fault::Failure;
-use crate::{About, Fault, LossPreview};
 
 pub(super) type Node<N> = State<Arc<Link<N>>>;
 type Caller = Extension<TokenInfo>;
-pub(super) type Answer<T> = Result<Json<T>, Fault>;
+pub(super) type Answer<T> = Result<Json<T>, Rejection>;
 
 #[derive(OpenApi)]
 #[openapi(
@@ -71,7 +72,7 @@ pub(super) fn routers<N: Control>(link: Arc<Link<N>>, keys: super::ServerKeys) -
         .route_layer(strict.clone())
         .route("/openapi.json", get(move || std::future::ready(description.clone())));
     let plain = (open.clone().route("/", get(to_dashboard)))
-        .fallback(async || Fault::NeedsTls)
+        .fallback(async || Rejection::from(Fault::NeedsTls))
         .with_state(link.clone());
     let over_tls = Router::new()
         .route("/v1/tokens", get(tokens::list).post(tokens::create::<N>))
@@ -106,11 +107,11 @@ pub(super) fn routers<N: Control>(link: Arc<Link<N>>, keys: super::ServerKeys) -
         .route("/v1/exports/{export}/transfer", post(session::open::<N>))
         .route_layer(strict)
         .route_layer(middleware::from_fn(redact::refusals))
-        .route_layer(middleware::from_fn(crate::fault::name_subject))
+        .route_layer(middleware::from_fn(rejection::name_subject))
         .route_layer(middleware::from_fn_with_state((guard.clone(), link.clone()), guard::check::<N>))
         .merge(open)
         .merge(dashboard::router())
-        .fallback(async || Fault::NoSuchCall)
+        .fallback(async || Rejection::from(Fault::NoSuchCall))
         .layer(Extension(guard))
         .with_state(link);
     Routers { over_tls, plain }
@@ -149,7 +150,7 @@ struct AtNode {
 #[utoipa::path(get, path = "/v1/ping", security(()), responses((status = 200, description = "It does")))]
 async fn ping() {}
 
-async fn to_dashboard(headers: HeaderMap) -> Result<Redirect, Fault> {
+async fn to_dashboard(headers: HeaderMap) -> Result<Redirect, Rejection> {
     let host = headers.get(HOST).and_then(|host| uri::Authority::try_from(host.as_bytes()).ok());
     Ok(Redirect::temporary(&format!("https://{}/", host.ok_or(Fault::NeedsTls)?)))
 }
@@ -188,7 +189,7 @@ async fn status<N: Control>(State(link): Node<N>) -> Answer<Status> {
             traffic: Default::default(),
             busiest_disks: Vec::new(),
         })),
-        status => status.map(Json),
+        status => Ok(Json(status?)),
     }
 }
 
@@ -268,18 +269,18 @@ async fn disks<N: Control>(
     State(link): Node<N>,
     Extension(caller): Caller,
     Query(mut filter): Query<DiskFilter>,
-) -> Result<Response, Fault> {
+) -> Result<Response, Rejection> {
     filter.check()?;
     // Before the page is cut, or one of other tokens' disks would look like the last.
     let wanted = filter.prefix.as_deref().unwrap_or_default();
     if caller.prefix.as_ref().is_some_and(|own| own.starts_with(wanted)) {
         filter.prefix.clone_from(&caller.prefix);
     } else if !caller.reaches(wanted) {
-        return link.listings.reply(Vec::<DiskSummary>::new().into()).await;
+        return Ok(link.listings.reply(Vec::<DiskSummary>::new().into()).await?);
     }
     let mut disks = link.list_disks(filter).await?;
     disks.items.iter_mut().for_each(|disk| redact::parent(&caller, &mut disk.parent));
-    link.listings.reply(disks).await
+    Ok(link.listings.reply(disks).await?)
 }
 
 /// One disk.
@@ -299,10 +300,13 @@ async fn disk<N: Control>(
 /// A disk's snapshots, oldest first.
 #[utoipa::path(get, path = "/v1/disks/{name}/snapshots", params(("name" = String, Path)),
     responses((status = 200, body = Vec<SnapshotInfo>), (status = "default", body = Failure)))]
-async fn snapshots<N: Control>(State(link): Node<N>, Path(name): Path<String>) -> Result<Response, Fault> {
+async fn snapshots<N: Control>(
+    State(link): Node<N>,
+    Path(name): Path<String>,
+) -> Result<Response, Rejection> {
     check_name(&name)?;
     let snapshots = link.ask(|node| async move { node.snapshots(&name).await }).await??;
-    link.listings.reply(snapshots.into()).await
+    Ok(link.listings.reply(snapshots.into()).await?)
 }
 
 /// The nodes that hold one byte of a disk, and those that keep its log.

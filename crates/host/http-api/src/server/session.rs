@@ -13,6 +13,11 @@ use axum::http::header::{CONNECTION, UPGRADE};
 use axum::response::IntoResponse;
 use futures::{StreamExt, TryStreamExt};
 use hyper_util::rt::TokioIo;
+use kelpie_client::Fault;
+use kelpie_client::protocol::fault::Failure;
+use kelpie_client::protocol::transfer::{
+    self, CHUNK_SIZE, Outcome, PROTOCOL, Receiver, Reply, Request, Run, Sender,
+};
 use kelpie_node_api::{Control, IoError, SECTOR_SIZE, Volume};
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::sync::{mpsc, oneshot, watch};
@@ -21,10 +26,8 @@ use tokio::time::{sleep, timeout};
 use super::caller::Caller;
 use super::link::in_time;
 use super::pace::Pace;
+use super::rejection::Rejection;
 use super::routes::Node;
-use crate::Fault;
-use crate::fault::Failure;
-use crate::transfer::{self, CHUNK_SIZE, Outcome, PROTOCOL, Receiver, Reply, Request, Run, Sender};
 
 pub(super) const SESSIONS_MAX: usize = 32;
 /// Requests that run at once in one session. Each may hold a chunk.
@@ -52,9 +55,9 @@ pub(super) async fn open<N: Control>(
     Path(export): Path<String>,
     Extension(caller): Extension<Caller>,
     request: axum::extract::Request,
-) -> Result<impl IntoResponse, Fault> {
+) -> Result<impl IntoResponse, Rejection> {
     if request.headers().get(UPGRADE).is_none_or(|protocol| protocol != PROTOCOL) {
-        return Err(Fault::Malformed { why: format!("it must upgrade to {PROTOCOL}") });
+        return Err(Fault::Malformed { why: format!("it must upgrade to {PROTOCOL}") }.into());
     }
     let permit = link.sessions.take(caller.token.tenant()).ok_or(Fault::Busy)?;
     let grantee = caller.grantee();
@@ -249,7 +252,7 @@ mod tests {
     use tokio::time::Instant;
 
     use super::*;
-    use crate::client::receive;
+    use kelpie_client::protocol::receive;
 
     const READ: Request = Request::Read { offset: 0, length: 512 };
 

@@ -9,11 +9,12 @@ use axum::http::Method;
 use axum::http::request::Parts;
 use axum::middleware::Next;
 use axum::response::Response;
+use kelpie_client::Fault;
 use serde::de::DeserializeOwned;
 use utoipa::openapi::OpenApi;
 use utoipa::openapi::path::{Operation, ParameterIn};
 
-use crate::Fault;
+use super::rejection::Rejection;
 
 /// A refusal repeats enough of a name to find it by.
 const ECHO_LENGTH_MAX: usize = 100;
@@ -60,7 +61,7 @@ pub(super) async fn check(
     path: MatchedPath,
     request: Request,
     next: Next,
-) -> Result<Response, Fault> {
+) -> Result<Response, Rejection> {
     let method = if request.method() == Method::HEAD { &Method::GET } else { request.method() };
     // Otherwise the path doesn't take that method, and the router says so.
     let Some(inputs) = operations.0.get(&(path.as_str().into(), method.to_string())) else {
@@ -70,14 +71,14 @@ pub(super) async fn check(
     let Query(given) = Query::<Vec<(String, String)>>::from_request_parts(&mut head, &()).await?;
     if let Some((name, _)) = given.iter().find(|(name, _)| !inputs.parameters.contains(name)) {
         let known = if inputs.parameters.is_empty() { "none".into() } else { inputs.parameters.join(", ") };
-        return Err(unknown("query parameter", name, &format!("this call takes {known}")));
+        return Err(unknown("query parameter", name, &format!("this call takes {known}")).into());
     }
     if inputs.has_body || body.is_end_stream() {
         return Ok(next.run(Request::from_parts(head, body)).await);
     }
     // Many clients send an empty object with every POST. The guard has read their bodies by now.
     if head.method != Method::POST {
-        return Err(Fault::Malformed { why: "this call takes no body".into() });
+        return Err(Fault::Malformed { why: "this call takes no body".into() }.into());
     }
     let bytes = Bytes::from_request(Request::new(body), &()).await.map_err(malformed)?;
     parse::<Option<Nothing>>(&bytes)?;
@@ -88,11 +89,11 @@ pub(super) async fn check(
 pub(super) struct Query<T>(pub T);
 
 impl<T: DeserializeOwned, S: Sync> FromRequestParts<S> for Query<T> {
-    type Rejection = Fault;
+    type Rejection = Rejection;
 
-    async fn from_request_parts(head: &mut Parts, _: &S) -> Result<Self, Fault> {
+    async fn from_request_parts(head: &mut Parts, _: &S) -> Result<Self, Rejection> {
         let query = axum::extract::Query::try_from_uri(&head.uri);
-        query.map(|query| Self(query.0)).map_err(|rejection| malformed(rejection.body_text()))
+        query.map(|query| Self(query.0)).map_err(|rejection| malformed(rejection.body_text()).into())
     }
 }
 
@@ -100,10 +101,10 @@ impl<T: DeserializeOwned, S: Sync> FromRequestParts<S> for Query<T> {
 pub(super) struct Body<T>(pub T);
 
 impl<T: DeserializeOwned, S: Send + Sync> FromRequest<S> for Body<T> {
-    type Rejection = Fault;
+    type Rejection = Rejection;
 
-    async fn from_request(request: Request, state: &S) -> Result<Self, Fault> {
-        parse(&Bytes::from_request(request, state).await.map_err(malformed)?).map(Self)
+    async fn from_request(request: Request, state: &S) -> Result<Self, Rejection> {
+        Ok(Self(parse(&Bytes::from_request(request, state).await.map_err(malformed)?)?))
     }
 }
 

@@ -5,6 +5,8 @@ use std::io;
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, Mutex};
 
+use kelpie_client::protocol::authority::{Authority, CLUSTER_NAME, Subject};
+use kelpie_client::protocol::transfer::SOCKET_BUFFER_SIZE;
 use rustls::ServerConfig;
 use rustls::pki_types::pem::{self, PemObject};
 use rustls::pki_types::{CertificateDer, PrivateKeyDer};
@@ -14,8 +16,6 @@ use tokio_rustls::LazyConfigAcceptor;
 use tokio_rustls::server::TlsStream;
 
 use super::ServerKeys;
-use crate::authority::{Authority, CLUSTER_NAME, Subject};
-use crate::transfer::SOCKET_BUFFER_SIZE;
 
 /// A stranger chooses the subjects.
 const ISSUED_MAX: usize = 256;

@@ -5,17 +5,18 @@ use std::time::UNIX_EPOCH;
 
 use axum::extract::{Path, State};
 use axum::{Extension, Json};
+use kelpie_client::protocol::credentials::{Token, digest_of};
+use kelpie_client::protocol::fault::Failure;
+use kelpie_client::{Fault, IssuedToken, NewToken};
 use kelpie_node_api::{Control, KnownToken, Refusal, Role, TokenInfo, check_name};
 use serde::Deserialize;
 use utoipa::IntoParams;
 
 use super::caller::Caller;
 use super::guard::Guard;
+use super::rejection::Rejection;
 use super::routes::Node;
 use super::strict::{Body, Query};
-use crate::credentials::{Token, digest_of};
-use crate::fault::Failure;
-use crate::{Fault, IssuedToken, NewToken};
 
 #[derive(Deserialize, IntoParams)]
 #[into_params(parameter_in = Query)]
@@ -55,7 +56,7 @@ fn settle(NewToken { name, role, node, prefix, expires_in }: NewToken) -> Result
 /// Every token, by name, without its secret.
 #[utoipa::path(get, path = "/v1/tokens", operation_id = "tokens",
     responses((status = 200, body = Vec<TokenInfo>), (status = "default", body = Failure)))]
-pub(super) async fn list(Extension(guard): Extension<Arc<Guard>>) -> Result<Json<Vec<TokenInfo>>, Fault> {
+pub(super) async fn list(Extension(guard): Extension<Arc<Guard>>) -> Result<Json<Vec<TokenInfo>>, Rejection> {
     let list = guard.tokens.borrow();
     Ok(Json(list.as_ref().ok_or(Fault::Joining)?.tokens.iter().map(|token| token.info.clone()).collect()))
 }
@@ -69,7 +70,7 @@ pub(super) async fn create<N: Control>(
     Extension(caller): Extension<Caller>,
     Query(seen): Query<EpochSeen>,
     Body(wanted): Body<NewToken>,
-) -> Result<Json<IssuedToken>, Fault> {
+) -> Result<Json<IssuedToken>, Rejection> {
     let (info, token) = (settle(wanted)?, Token::generate(caller.guard.keys.current().authority));
     let known = KnownToken { digest: digest_of(&token.secret), info: info.clone() };
     let epoch = link
@@ -88,7 +89,7 @@ pub(super) async fn confirm<N: Control>(
     State(link): Node<N>,
     Path(name): Path<String>,
     Query(seen): Query<EpochSeen>,
-) -> Result<Json<()>, Fault> {
+) -> Result<Json<()>, Rejection> {
     check_name(&name)?;
     link.change_tokens(seen.epoch, async move |node, epoch| node.confirm_token(&name, epoch).await).await?;
     Ok(Json(()))
@@ -102,7 +103,7 @@ pub(super) async fn revoke<N: Control>(
     State(link): Node<N>,
     Path(name): Path<String>,
     Query(seen): Query<EpochSeen>,
-) -> Result<Json<()>, Fault> {
+) -> Result<Json<()>, Rejection> {
     check_name(&name)?;
     link.change_tokens(seen.epoch, async move |node, epoch| node.revoke_token(&name, epoch).await).await?;
     Ok(Json(()))

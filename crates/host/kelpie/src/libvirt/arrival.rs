@@ -2,7 +2,7 @@
 
 use std::path::Path;
 
-use kelpie_http_api::{Client, ClientError, Fault};
+use kelpie_client::{Client, ClientError, Fault};
 use kelpie_node_api::{Arrival, ArrivingDisk, Protocol, Refusal};
 
 use super::domain::{Disk, Domain};

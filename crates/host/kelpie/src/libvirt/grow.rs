@@ -9,14 +9,12 @@ use std::os::unix::fs::DirBuilderExt;
 use std::path::Path;
 use std::time::Duration;
 
-use kelpie_http_api::Client;
+use kelpie_client::{Client, parts_owned_by};
 use kelpie_node_api::{DiskCommand, DiskDetails, Protocol};
 use tokio::signal::unix::{SignalKind, signal};
 use tokio::time::{Instant, sleep};
 
 use super::domain::{Domain, Format};
-use super::parts_owned_by;
-use super::release::present_name;
 use super::virsh::Virsh;
 use crate::error::{Context, Error, Result};
 use crate::node::noted;
@@ -61,8 +59,9 @@ impl Grow {
         let export =
             noted(path).on("look at", path)?.export.filter(|it| domain.is_running && it.snapshot.is_none());
         let id = export.ok_or_else(not_running)?.reserved.disk.0;
-        let present = present_name(client, &client.about().await?.name, id).await?.ok_or_else(not_running)?;
-        let is_meant = |details: &DiskDetails| details.id == id && parts_owned_by(&domain, details).len() > 0;
+        let present = client.present_name(id, &client.about().await?.name).await?.ok_or_else(not_running)?;
+        let is_meant =
+            |details: &DiskDetails| details.id == id && parts_owned_by(&domain.uuid, details).len() > 0;
         let change = async |command: DiskCommand| {
             let sent = client
                 .if_meant(&present, is_meant, |ticket| client.execute(&present, command.clone(), ticket));

@@ -15,10 +15,8 @@ use std::io::Read;
 use std::path::Path;
 use std::time::Duration;
 
-use kelpie_http_api::{Client, ClientError, Fault};
-use kelpie_node_api::{
-    DiskDetails, GuestSocket, Machine, Protocol, Refusal, ReservationCommand, ReservedNode,
-};
+use kelpie_client::{AttachError, Client};
+use kelpie_node_api::{GuestSocket, Machine, Protocol};
 use tokio::time::{Instant, sleep};
 
 use self::domain::{Disk, Domain, SUFFIX, name_at};
@@ -178,33 +176,14 @@ async fn started(target: &Target, domain: &Domain<'_>) -> Result {
 }
 
 async fn reserve(client: &Client, domain: &Domain<'_>, disk: &Disk, node: &str) -> Result {
-    let (owner, socket) = (Some(domain.uuid.clone()), Some(disk.socket.clone()));
-    let attach = ReservationCommand::Attach {
-        node: node.into(),
-        owner,
-        socket,
-        outage: None,
-        force: false,
-        machine: None,
-    };
-    let rival = match client.reserve(&disk.name, attach).await {
-        // This node's part may be left from a migration that failed, while the domain runs on at the other.
-        Ok(grant) => (grant.into_iter().flat_map(|grant| grant.reservation.nodes))
-            .find_map(|part| (part.node != node && !part.is_ended).then_some(part.node)),
-        Err(ClientError::Fault(Fault::Refused(Refusal::Reserved { node }))) => Some(node),
-        Err(error) => return Err(error.into()),
-    };
-    let Some(rival) = rival else { return Ok(()) };
-    Err(Error::failed(format!(
-        "it is reserved at {rival}, where a VM may be using it. If none is, or that host has failed, run \
-         `kelpie disk detach {} --node {rival}`, with --if-down for a failed host",
-        disk.name
-    )))
-}
-
-fn parts_owned_by<'a>(domain: &Domain, disk: &'a DiskDetails) -> std::slice::Iter<'a, ReservedNode> {
-    let own = disk.reservation.as_ref().filter(|held| held.owner.as_ref() == Some(&domain.uuid));
-    own.map(|held| held.nodes.iter()).unwrap_or_default()
+    client.attach_alone(&disk.name, node, &domain.uuid, &disk.socket).await.map_err(|error| match &error {
+        AttachError::Client(cause) => cause.clone().into(),
+        AttachError::Reserved { node: rival } => Error::failed(format!(
+            "{error}. If none is, or that host has failed, run `kelpie disk detach {} --node {rival}`, with --if-down \
+             for a failed host",
+            disk.name
+        )),
+    })
 }
 
 /// For what libvirt asks only once.
@@ -221,16 +200,8 @@ async fn insist<T>(attempt: impl AsyncFn() -> Result<T>) -> Result<T> {
 async fn wait(client: &Client, domain: &Domain<'_>) -> Result {
     for Disk { name, .. } in &domain.disks {
         let disk = name.split_once('@').map_or(name.as_str(), |(disk, _snapshot)| disk);
-        let mut last_error = None;
-        while let Err(error) = client.disk(disk).await {
-            if error.refusal().is_some() {
-                return Err(error).doing(format_args!("find {disk}"));
-            }
-            if last_error.replace(error.clone()).is_none_or(|last| last != error) {
-                output::note(format!("Waiting for {disk}: {error}"));
-            }
-            sleep(RETRY_INTERVAL).await;
-        }
+        let answered = client.wait_for(disk, |error| output::note(format!("Waiting for {disk}: {error}")));
+        answered.await.doing(format_args!("find {disk}"))?;
     }
     Ok(())
 }

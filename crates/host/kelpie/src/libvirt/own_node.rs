@@ -3,7 +3,7 @@
 use std::net::{Ipv4Addr, Ipv6Addr, SocketAddr};
 use std::path::Path;
 
-use kelpie_http_api::Client;
+use kelpie_client::Client;
 
 use crate::environment;
 use crate::error::{Context, Result};

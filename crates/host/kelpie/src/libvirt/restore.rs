@@ -6,11 +6,11 @@
 
 use std::path::Path;
 
-use kelpie_http_api::Client;
+use kelpie_client::{Client, VersionError};
 use kelpie_node_api::{Protocol, Refusal};
 
 use super::domain::{Disk, Domain, RUN_NAMESPACE};
-use super::{parts_owned_by, release, run};
+use super::run;
 use crate::error::{Context, Error, Result};
 use crate::node::noted;
 
@@ -23,13 +23,11 @@ pub async fn contents_of(client: &Client, domain: &Domain<'_>, disk: &Disk) -> R
         return Ok(Some(format!("{id}@{snapshot}")));
     }
     let node = client.about().await?.name;
-    let Some(name) = release::present_name(client, &node, id).await? else { return Ok(None) };
-    let details = client.disk(&name).await?;
-    if details.id != id {
-        return Err(Error::failed(format!("{name} was renamed meanwhile")));
+    match client.held_version(id, &node, &domain.uuid).await {
+        Ok(version) => Ok(version.map(|version| format!("{id} {version}"))),
+        Err(VersionError::Client(error)) => Err(error.into()),
+        Err(error @ VersionError::Renamed { .. }) => Err(Error::failed(error)),
     }
-    let is_held = parts_owned_by(domain, &details).any(|part| part.node == node && !part.is_ended);
-    Ok(details.version.filter(|_| is_held).map(|version| format!("{id} {version}")))
 }
 
 /// The disks must have been reserved, so that nobody can write them after this.

@@ -9,7 +9,7 @@ use std::path::{Path, PathBuf};
 use std::process::{Child, Command, Stdio};
 use std::time::{Duration, Instant};
 
-use kelpie_http_api::{Client, Credential};
+use kelpie_client::{Client, Credential};
 use kelpie_membership::StartError;
 use kelpie_node_api::{ClusterCommand, Health, NodeState, Status};
 use rustix::process::{Signal, set_parent_process_death_signal};

@@ -1,6 +1,6 @@
 //! `kelpie recovery` and `kelpie scrub`, which are watched and paced in the same way.
 
-use kelpie_http_api::Client;
+use kelpie_client::Client;
 use kelpie_node_api::{ClusterCommand, Health};
 
 use super::{POLL, status};

@@ -6,7 +6,7 @@ use std::time::SystemTime;
 use kelpie_backup::{
     Backup, Created, Creation, Listing, Pruned, Pruning, Repository, Restoration, Selection,
 };
-use kelpie_http_api::Client;
+use kelpie_client::Client;
 use kelpie_node_api::Refusal;
 use serde::Serialize;
 

@@ -5,7 +5,7 @@ use std::time::{Duration, Instant};
 
 use futures::StreamExt;
 use indicatif::ProgressBar;
-use kelpie_http_api::Client;
+use kelpie_client::Client;
 use kelpie_node_api::{CheckOptions, CheckReport, DiskSummary, Refusal};
 use serde::Serialize;
 

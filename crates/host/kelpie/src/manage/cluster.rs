@@ -1,6 +1,6 @@
 //! `kelpie cluster`: upgrades, and the operator's word for when nodes are missing, or they or data are gone for good.
 
-use kelpie_http_api::{Client, LossPreview};
+use kelpie_client::{Client, LossPreview};
 use kelpie_node_api::{ClusterCommand, Health, Stakes, Status};
 use serde_json::json;
 
@@ -123,7 +123,7 @@ async fn valid_tokens(client: &Client) -> String {
 
 async fn change_secret(client: &Client, has_leaked: bool, output: Output) -> Result {
     // Asked first, since this command's own secret may be the old one.
-    let nodes = client.status().await.map_err(kelpie_http_api::ClientError::in_change)?.nodes;
+    let nodes = client.status().await.map_err(kelpie_client::ClientError::in_change)?.nodes;
     let absent: Vec<_> = nodes.into_iter().filter(|node| !node.reporting).map(|node| node.name).collect();
     client
         .administer(if has_leaked {

@@ -2,7 +2,7 @@
 
 use std::path::PathBuf;
 
-use kelpie_http_api::{Client, ClientError};
+use kelpie_client::{Client, ClientError};
 use kelpie_node_api::{DiskCommand, DiskDetails, Parent, check_size};
 
 use super::snapshot::SnapshotName;

@@ -4,7 +4,7 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use futures::future::join_all;
-use kelpie_http_api::Client;
+use kelpie_client::Client;
 use kelpie_node_api::{DriveAction, DriveState, DriveStatus, NodeStatus, Refusal};
 use serde::Serialize;
 

@@ -2,7 +2,7 @@
 
 use std::time::SystemTime;
 
-use kelpie_http_api::Client;
+use kelpie_client::Client;
 
 use crate::error::Result;
 use crate::output::{Output, headed, note};

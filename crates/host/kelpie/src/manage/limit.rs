@@ -1,6 +1,6 @@
 //! `kelpie disk limit`. A cap that isn't mentioned stays as it was.
 
-use kelpie_http_api::Client;
+use kelpie_client::Client;
 use kelpie_node_api::Limits;
 
 use crate::error::{Error, Result};
@@ -34,7 +34,7 @@ fn whole_seconds(text: &str) -> std::result::Result<u32, String> {
 }
 
 pub async fn run(client: &Client, name: &str, change: Change, output: Output) -> Result {
-    let old = client.disk(name).await.map_err(kelpie_http_api::ClientError::in_change)?.limits;
+    let old = client.disk(name).await.map_err(kelpie_client::ClientError::in_change)?.limits;
     let for_people = |limits: &Limits| format!("Limits on {name}: {}.", describe(limits));
     let new = change.apply(old);
     // The next cap would begin with the default.

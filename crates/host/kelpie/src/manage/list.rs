@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use kelpie_http_api::Client;
+use kelpie_client::Client;
 use kelpie_node_api::{DiskCommand, DiskFilter, DiskSummary, Labels, UsageMode};
 
 use super::disk::parent;

@@ -1,6 +1,6 @@
 //! `kelpie member`.
 
-use kelpie_http_api::Client;
+use kelpie_client::Client;
 use kelpie_node_api::{ClusterCommand, Health, NodeState, Refusal, Stakes};
 use serde_json::json;
 
@@ -82,7 +82,7 @@ impl Command {
 }
 
 async fn remove(client: &Client, nodes: Vec<String>, yes: bool, output: Output) -> Result {
-    let stakes = client.stakes(&nodes).await.map_err(kelpie_http_api::ClientError::in_change)?;
+    let stakes = client.stakes(&nodes).await.map_err(kelpie_client::ClientError::in_change)?;
     // Even one that the node will refuse is sent, since only that ends the command's earlier attempts.
     let outcome = client.administer(ClusterCommand::Remove { nodes: nodes.clone(), yes }).await;
     // The node has looked again, and found nothing at stake by then.

@@ -6,7 +6,7 @@ use std::path::{Path, PathBuf};
 use std::pin::pin;
 
 use kelpie_backup::{Mirrored, Mirroring};
-use kelpie_http_api::{Changes, Client, ClientError, Credential, Fault};
+use kelpie_client::{Changes, Client, ClientError, Credential, Fault};
 use kelpie_node_api::{DiskCommand, MirrorCommand, MirrorInfo, Refusal};
 use tokio::time::{Instant, sleep};
 

@@ -1,6 +1,6 @@
 //! `kelpie disk attach`, `migrate` and `detach`.
 
-use kelpie_http_api::Client;
+use kelpie_client::Client;
 use kelpie_node_api::{
     Grant, GuestSocket, Machine, OutagePolicy, Protocol, RelayFault, ReservationCommand, ReservationInfo,
     ReservedNode,

@@ -8,7 +8,7 @@ use std::collections::BTreeSet;
 use std::process::Stdio;
 
 use futures::future::join_all;
-use kelpie_http_api::{Client, ClientError, Fault};
+use kelpie_client::{Client, ClientError, Fault};
 use kelpie_membership::Release;
 use kelpie_node_api::{ClusterCommand, Health, NodeState, NodeStatus, Refusal, Status};
 use serde_json::json;

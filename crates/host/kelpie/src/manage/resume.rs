@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use kelpie_http_api::Client;
+use kelpie_client::Client;
 use kelpie_node_api::{ClusterCommand, Status};
 use serde_json::json;
 use tokio::time::{Instant, sleep};

@@ -3,7 +3,7 @@
 use std::fmt;
 use std::str::FromStr;
 
-use kelpie_http_api::Client;
+use kelpie_client::Client;
 use kelpie_node_api::{ChangedRange, DiskCommand, Refusal, SnapshotInfo, check_name};
 
 use crate::error::{Error, Result};

@@ -1,6 +1,6 @@
 //! `kelpie df`.
 
-use kelpie_http_api::Client;
+use kelpie_client::Client;
 use kelpie_node_api::{Space, UsageMode};
 
 use crate::error::Result;

@@ -1,6 +1,6 @@
 //! `kelpie token`.
 
-use kelpie_http_api::{Client, NewToken};
+use kelpie_client::{Client, NewToken};
 use kelpie_node_api::{Refusal, TokenInfo};
 
 use crate::error::{Error, Result};
@@ -78,7 +78,7 @@ impl Command {
             }
             Self::List => output.show(&client.tokens().await?, |tokens| describe(tokens)),
             Self::Confirm { names } => {
-                let known = client.tokens().await.map_err(kelpie_http_api::ClientError::in_change)?;
+                let known = client.tokens().await.map_err(kelpie_client::ClientError::in_change)?;
                 if let Some(name) = names.iter().find(|&name| known.iter().all(|it| it.name != *name)) {
                     return Err(Error::failed(format!("{name}: {}", Refusal::NoSuchToken)));
                 }

@@ -3,7 +3,7 @@
 use std::io::IsTerminal;
 use std::time::Duration;
 
-use kelpie_http_api::Client;
+use kelpie_client::Client;
 use kelpie_node_api::{DiskLoad, LoadFilter, LoadOrder, Loads};
 
 use crate::error::Result;

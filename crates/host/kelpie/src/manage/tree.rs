@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use futures::{StreamExt, TryStreamExt, stream};
-use kelpie_http_api::{Client, ClientError};
+use kelpie_client::{Client, ClientError};
 use kelpie_node_api::{DiskSummary, Parent, Refusal};
 use serde::Serialize;
 

@@ -8,8 +8,8 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures::{StreamExt, stream};
+use kelpie_client::{Client, ClientError, Key};
 use kelpie_env::{Address, Bounds, Lane, Local, NetError, Network, Rt};
-use kelpie_http_api::{Client, ClientError, Key};
 use kelpie_node_api::DiskCommand;
 use kelpie_os::{Keyring, PeerNetwork, Secret};
 use kelpie_types::{ClusterId, Coverage, DiskId, NodeId, ObjectId, Position, Slot, codec};

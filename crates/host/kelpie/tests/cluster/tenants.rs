@@ -2,7 +2,7 @@
 
 use std::io::{Read, Write};
 
-use kelpie_http_api::{Credential, Request, Run, Session};
+use kelpie_client::{Credential, Request, Run, Session};
 use kelpie_node_api::{GuestSocket, Protocol, ReservationCommand};
 use kelpie_stub_node::Caller;
 use serde_json::Value;
@@ -54,7 +54,7 @@ impl Shop {
 
     fn transfer(&self, name: &str) -> Option<Session> {
         let credential = Credential::from_token(&self.token).unwrap();
-        let client = kelpie_http_api::Client::new(self.cluster.flag(0, "api"), credential);
+        let client = kelpie_client::Client::new(self.cluster.flag(0, "api"), credential);
         self.runtime.block_on(client.open(name)).ok()
     }
 
@@ -148,7 +148,7 @@ fn a_tenant_gets_only_a_share_of_the_sockets() {
         cluster.run(&format!("disk create {name} --size 1M"));
         cluster.run(&format!("snapshot create {name}@s"));
         let client =
-            kelpie_http_api::Client::new(cluster.flag(0, "api"), Credential::from_token(&token).unwrap());
+            kelpie_client::Client::new(cluster.flag(0, "api"), Credential::from_token(&token).unwrap());
         let is_given = |number: &usize| {
             let socket =
                 Some(GuestSocket { protocol: Protocol::Nbd, path: format!("{folder}/{name}{number}") });

@@ -104,7 +104,7 @@ fn check_manifest(manifest: &str, names: &[String], disk_name: &str, disk: &File
 fn checksum(algorithm: &'static digest::Algorithm, mut file: &File) -> io::Result<String> {
     let mut context = digest::Context::new(algorithm);
     loop {
-        let chunk = read_up_to(&mut file, kelpie_http_api::CHUNK_SIZE)?;
+        let chunk = read_up_to(&mut file, kelpie_client::CHUNK_SIZE)?;
         if chunk.is_empty() {
             return file.rewind().map(|()| hex::encode(context.finish()));
         }

@@ -60,7 +60,7 @@ impl Member {
 
 impl Decompressor {
     pub fn new(compression: Compression, stream: Box<dyn Read + Send>, outer: &str) -> io::Result<Self> {
-        let input = BufReader::with_capacity(kelpie_http_api::CHUNK_SIZE, stream);
+        let input = BufReader::with_capacity(kelpie_client::CHUNK_SIZE, stream);
         let raw_flag = format!("`--format raw{outer}`");
         Ok(Self { compression, member: Some(Member::begin(compression, input)?), raw_flag })
     }

@@ -130,7 +130,7 @@ pub fn read_up_to(reader: &mut impl Read, length: usize) -> io::Result<Vec<u8>> 
 pub fn spool(mut stream: impl Read) -> Result<File, ImageError> {
     let (file, mut offset) = (scratch_file()?, 0);
     loop {
-        let chunk = read_up_to(&mut stream, kelpie_http_api::CHUNK_SIZE)?;
+        let chunk = read_up_to(&mut stream, kelpie_client::CHUNK_SIZE)?;
         if chunk.is_empty() {
             return file.set_len(offset).map(|()| file).map_err(ImageError::Scratch);
         }

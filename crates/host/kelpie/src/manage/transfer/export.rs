@@ -5,7 +5,7 @@ use std::io;
 use std::ops::Range;
 use std::path::Path;
 
-use kelpie_http_api::{CHUNK_SIZE, Client, Reply, Request, Run, Session};
+use kelpie_client::{CHUNK_SIZE, Client, Reply, Request, Run, Session};
 use kelpie_node_api::Refusal;
 use tokio::signal::unix::{SignalKind, signal};
 use tokio::task::spawn_blocking;

@@ -9,7 +9,7 @@ use std::path::Path;
 use std::time::SystemTime;
 
 use bytes::Bytes;
-use kelpie_http_api::{CHUNK_SIZE, Run};
+use kelpie_client::{CHUNK_SIZE, Run};
 use kelpie_node_api::{DISK_SIZE_MAX, SECTOR_SIZE};
 use xxhash_rust::xxh3::xxh3_128_with_seed;
 

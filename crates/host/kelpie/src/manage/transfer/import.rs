@@ -7,7 +7,7 @@
 use std::path::Path;
 use std::pin::pin;
 
-use kelpie_http_api::{Client, Request};
+use kelpie_client::{Client, Request};
 use kelpie_node_api::{DiskCommand, Refusal, SECTOR_SIZE, check_size};
 use tokio::task::spawn_blocking;
 

@@ -15,7 +15,7 @@ mod raw;
 use std::pin::pin;
 use std::time::Duration;
 
-use kelpie_http_api::{Request, Session, nonzero_ranges};
+use kelpie_client::{Request, Session, nonzero_ranges};
 pub use layers::Reading;
 use tokio::task::JoinHandle;
 

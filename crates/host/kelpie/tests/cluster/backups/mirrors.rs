@@ -6,7 +6,7 @@ use std::sync::mpsc::{Receiver, channel};
 use std::thread;
 use std::time::{Duration, Instant};
 
-use kelpie_http_api::{Client as Api, Key};
+use kelpie_client::{Client as Api, Key};
 use kelpie_node_api::{DiskCommand, MirrorCommand};
 use kelpie_types::{DiskId, ObjectId, Slot};
 

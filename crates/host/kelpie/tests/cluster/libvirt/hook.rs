@@ -1,6 +1,6 @@
 //! What the hook finds in a domain and on its host.
 
-use kelpie_http_api::{Client, Credential};
+use kelpie_client::{Client, Credential};
 use kelpie_node_api::{GuestSocket, Protocol, ReservationCommand};
 
 use super::*;

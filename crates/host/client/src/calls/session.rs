@@ -9,7 +9,7 @@ use tokio::time::timeout;
 
 use super::exchange::{Call, Purpose, REPLY_LIMIT};
 use super::{Client, ClientError};
-use crate::transfer::{self, Outcome, Receiver, Reply, Request, Sender, Stream};
+use crate::protocol::transfer::{self, Outcome, Receiver, Reply, Request, Sender, Stream};
 
 /// Requests that are sent ahead of their replies.
 const PIPELINE_DEPTH: usize = 16;
@@ -74,7 +74,8 @@ impl Session {
     }
 }
 
-pub(crate) async fn receive(receiver: &mut Receiver<impl AsyncRead>) -> Result<Reply, ClientError> {
+/// The next reply of a transfer, however long the node says that it is throttled.
+pub async fn receive(receiver: &mut Receiver<impl AsyncRead>) -> Result<Reply, ClientError> {
     loop {
         let outcome = timeout(REPLY_LIMIT, receiver.receive::<Outcome>()).await;
         let outcome = outcome.map_err(|_| failed("the node stopped answering"))?;

@@ -5,7 +5,7 @@ use kelpie_node_api::{Arrival, DiskDetails, Grant, Refusal, ReservationCommand, 
 use super::exchange::Patience;
 use super::{Client, ClientError};
 use crate::Fault;
-use crate::bodies::Reserve;
+use crate::protocol::bodies::Reserve;
 
 impl Client {
     /// Takes a ticket and changes the disk's reservation. Only a detach grants nothing.

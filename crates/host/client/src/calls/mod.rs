@@ -24,12 +24,10 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 
 pub use changes::Changes;
-pub use session::Session;
-#[cfg(test)]
-pub(crate) use session::receive;
+pub use session::{Session, receive};
 
 use self::exchange::{Call, Connection, Login, Patience, Purpose};
-use crate::bodies::Execute;
+use crate::protocol::bodies::Execute;
 use crate::{About, Credential, Fault, LossPreview};
 
 /// How often [`Client::change`] starts again when other commands keep getting in first.

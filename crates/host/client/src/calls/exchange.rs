@@ -19,9 +19,9 @@ use tokio_rustls::TlsConnector;
 
 use super::trust::ClusterTrust;
 use super::{Client, ClientError};
-use crate::authority::{CLUSTER_NAME, trust_anchor};
-use crate::fault::Failure;
-use crate::transfer::{PROTOCOL, SOCKET_BUFFER_SIZE};
+use crate::protocol::authority::{CLUSTER_NAME, trust_anchor};
+use crate::protocol::fault::Failure;
+use crate::protocol::transfer::{PROTOCOL, SOCKET_BUFFER_SIZE};
 use crate::{Credential, Fault};
 
 /// For a handshake or a ping, which a running node answers at once.

@@ -5,7 +5,7 @@ use std::fmt;
 use aws_lc_rs::rand::{SecureRandom, SystemRandom};
 use aws_lc_rs::{digest, hmac};
 
-use crate::authority::{Authority, PublicKey, trust_anchor};
+use crate::protocol::authority::{Authority, PublicKey, trust_anchor};
 
 const TOKEN_PREFIX: &str = "kelpie1_";
 
@@ -25,7 +25,7 @@ impl Key {
         hex::encode(hmac::sign(&self.0, b"administrator"))
     }
 
-    pub(crate) fn authority(&self) -> Authority {
+    pub fn authority(&self) -> Authority {
         Authority::new(hmac::sign(&self.0, b"authority").as_ref())
     }
 
@@ -85,7 +85,7 @@ impl From<Key> for Credential {
 }
 
 /// It has no `Debug`, so that it can't end up in a log.
-pub(crate) struct Token {
+pub struct Token {
     /// So that a command needs nothing else in order to trust a node.
     pub authority: PublicKey,
     /// An epoch that has it. A node that is behind waits a moment for that one.
@@ -118,6 +118,6 @@ impl fmt::Display for Token {
 }
 
 /// Secrets are compared by this, so the time that a comparison takes says nothing of them.
-pub(crate) fn digest_of(secret: &[u8]) -> [u8; 32] {
+pub fn digest_of(secret: &[u8]) -> [u8; 32] {
     digest::digest(&digest::SHA256, secret).as_ref().try_into().expect("SHA-256 has 32 bytes")
 }

@@ -7,7 +7,7 @@ use kelpie_node_api::{
 
 use super::exchange::Call;
 use super::{Client, ClientError, parse, path};
-use crate::bodies::SILENT_VOTERS;
+use crate::protocol::bodies::SILENT_VOTERS;
 
 impl Client {
     pub async fn find_disks(&self, filter: &DiskFilter) -> Result<Vec<DiskSummary>, ClientError> {

@@ -7,18 +7,18 @@ use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
 /// The header of `GET /v1/events` that names the voters which didn't answer, with spaces between them.
-pub(crate) const SILENT_VOTERS: &str = "kelpie-silent-voters";
+pub const SILENT_VOTERS: &str = "kelpie-silent-voters";
 
 /// The second step of a change to a disk.
 #[derive(Serialize, Deserialize, ToSchema)]
-pub(crate) struct Execute {
+pub struct Execute {
     pub command: DiskCommand,
     pub ticket: Ticket,
 }
 
 /// The second step of a change to a disk's reservation.
 #[derive(Serialize, Deserialize, ToSchema)]
-pub(crate) struct Reserve {
+pub struct Reserve {
     pub command: ReservationCommand,
     pub ticket: Ticket,
 }

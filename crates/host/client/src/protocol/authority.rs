@@ -22,23 +22,23 @@ use openssl::x509::{X509, X509Builder, X509Name};
 use rustls::pki_types::{CertificateDer, PrivateKeyDer};
 
 /// What our own client asks for, whatever the address. It always gets the cluster's certificate, and not the operator's.
-pub(crate) const CLUSTER_NAME: &str = "cluster.kelpie.invalid";
+pub const CLUSTER_NAME: &str = "cluster.kelpie.invalid";
 /// RFC 5280's date for a certificate that never expires. So no host's clock can lock an operator out.
 const NEVER: &str = "99991231235959Z";
 const WELL_FORMED: &str = "OpenSSL can make keys and certificates on P-256";
 
 type Outcome<T> = Result<T, ErrorStack>;
 /// A compressed point.
-pub(crate) type PublicKey = [u8; 33];
+pub type PublicKey = [u8; 33];
 
 /// The name by which a client has reached a node.
 #[derive(Clone, PartialEq, Eq, Hash)]
-pub(crate) enum Subject {
+pub enum Subject {
     Name(String),
     Address(IpAddr),
 }
 
-pub(crate) struct Authority {
+pub struct Authority {
     key: PKey<Private>,
     pub certificate: X509,
     pub public_key: PublicKey,

@@ -12,11 +12,11 @@ use serde::{Deserialize, Serialize};
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt, ReadHalf, WriteHalf};
 
 /// The value of the `Upgrade` header.
-pub(crate) const PROTOCOL: &str = "kelpie-transfer/2";
+pub const PROTOCOL: &str = "kelpie-transfer/2";
 /// The most that one request reads or writes.
 pub const CHUNK_SIZE: usize = 1 << 20;
 /// Without it, TLS reads its socket 4 KiB at a time.
-pub(crate) const SOCKET_BUFFER_SIZE: usize = 32 << 10;
+pub const SOCKET_BUFFER_SIZE: usize = 32 << 10;
 const FRAME_SIZE_MAX: usize = CHUNK_SIZE + (64 << 10);
 
 /// Bytes and their place on the disk.
@@ -65,15 +65,15 @@ pub enum Reply {
 }
 
 /// A reply, or in words why there is none.
-pub(crate) type Outcome = Result<Reply, String>;
+pub type Outcome = Result<Reply, String>;
 
-pub(crate) type Stream = hyper_util::rt::TokioIo<hyper::upgrade::Upgraded>;
+pub type Stream = hyper_util::rt::TokioIo<hyper::upgrade::Upgraded>;
 
-pub(crate) struct Sender<S>(WriteHalf<S>);
+pub struct Sender<S>(WriteHalf<S>);
 
-pub(crate) struct Receiver<S>(ReadHalf<S>);
+pub struct Receiver<S>(ReadHalf<S>);
 
-pub(crate) fn split<S: AsyncRead + AsyncWrite>(stream: S) -> (Sender<S>, Receiver<S>) {
+pub fn split<S: AsyncRead + AsyncWrite>(stream: S) -> (Sender<S>, Receiver<S>) {
     let (reader, writer) = tokio::io::split(stream);
     (Sender(writer), Receiver(reader))
 }
