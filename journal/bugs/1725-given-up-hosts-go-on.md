@@ -23,7 +23,7 @@ Three voters resumed unasked, and nothing stopped a history that had an era of i
 
 ## What is left
 
-Hosts that are given up while they still run a cluster, or on a false `--destroyed`, are [an operator's false word](3001-an-operators-word-is-false.md). The rule has no margin for survivors that are emptied, which is bug [3224](3224-emptied-survivor-lets-ghosts-restart.md).
+Hosts that are given up while they still run a cluster, or on a false `--destroyed`, are [an operator's false word](3001-an-operators-word-is-false.md). The rule at first had no margin for survivors that are emptied, which was [bug 3224](3224-emptied-survivor-lets-ghosts-restart.md).
 
 ## Tests
 

@@ -13,7 +13,7 @@ Known issue: Where Kelpie can't tell, it takes an operator's word, and a false o
 | `cluster resume`, or `trust-drives` | No running host has gone back. | Writes that only the missing hosts still have are undone, if two running hosts have gone back [whole](3000-hosts-that-go-back-whole.md), or one with `--yes`. A host that its anchor accuses is never covered. This was bug [2490](2490-resume-after-two-rollbacks.md). |
 | `cluster confirm-voter`, or `member remove --yes` in its place | The epoch that `status` lists is the newest. | Voters that went back with their anchors bring that time's cluster back. |
 | `anchor` | That folder is never restored together with the data. | The voters ask for no word after such a restore, and [bug 3000](3000-hosts-that-go-back-whole.md) follows. `kelpie up` sets it, on the data's own drive. |
-| `cluster accept-loss` | The hosts that it names are gone. | If they still run a cluster of their own, because they were only cut off or had marked the survivors out before they stopped, they serve old data until they meet three survivors. So do hosts that boot again after `--destroyed`. This is what bug [1725](1725-given-up-hosts-go-on.md) leaves. Writes on a folder that was [only unmounted](../../docs/fault-model.md#a-loss-that-is-accepted-too-soon) are given up. |
+| `cluster accept-loss` | The hosts that it names are gone. | If they still run a cluster of their own, because they were only cut off or had marked the survivors out before they stopped, they serve old data until they meet three survivors. So do hosts that boot again after `--destroyed`, or beside more than two survivors on empty folders. This is what bug [1725](1725-given-up-hosts-go-on.md) leaves. Writes on a folder that was [only unmounted](../../docs/fault-model.md#a-loss-that-is-accepted-too-soon) are given up. |
 | `disk migrate --managed` | The source is ended before it can run again, and no storage is copied. | An NBD guest's answered writes can be undone. Bugs [1727](1727-stale-guest-is-served.md) and [1801](1801-storage-copied-onto-itself.md) have the proofs. |
 
 ## Why it stays

@@ -36,10 +36,13 @@ pub fn may_restart_without(unheard: usize, hosts: usize) -> bool {
 
 /// How many of the hosts that aren't out a loss must leave, so that those which it gives up can never
 /// [restart](may_restart_without) unasked. Release 0.3.0 restarts with any majority that has a margin.
+///
+/// Two survivors may later lose their folders, and then answer for their hosts with nothing against the old epoch. They
+/// make no margin, so hosts that are too few for one can't restart with them either.
 pub fn survivors_needed(hosts: usize, may_run_last_release: bool) -> usize {
-    let most_given_up_there = (hosts / 2).max(QUORUM_WITH_MARGIN - 1);
-    let needed_there = if may_run_last_release { hosts.saturating_sub(most_given_up_there) } else { 0 };
-    needed_there.max(hosts / 10 + 1)
+    let fewest_that_restart = if may_run_last_release { hosts / 2 + 1 } else { hosts - hosts / 10 };
+    let fewest_beside_emptied = fewest_that_restart.saturating_sub(COPIES - 1).max(QUORUM_WITH_MARGIN);
+    hosts.saturating_sub(fewest_beside_emptied - 1).max(1)
 }
 
 /// What a node has learnt about a history that neither leads to its own nor follows from it.

@@ -2,7 +2,7 @@
 //! `docs/epochs.md`. This model calls the shipping rules.
 //!
 //! Hosts are only counted. The survivors accept a loss at any size, and then the others boot one by one. They are taken to
-//! have all the voters that they could want, and no operator.
+//! have all the voters that they could want, and no operator. Up to two survivors are emptied, and answer them.
 
 use kelpie_epoch::{QUORUM_WITH_MARGIN, is_majority, may_restart_without, survivors_needed};
 use stateright::{Model, Property};
@@ -12,6 +12,7 @@ use crate::{Report, Search};
 
 /// Every size up to the first, and then these.
 const HOSTS: [usize; 4] = [64, 599, 600, 1000];
+const EMPTIED_MAX: usize = 2;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Rule {
@@ -21,6 +22,8 @@ pub enum Rule {
     LossKeepsMore,
     /// A loss keeps no more while hosts may still run 0.3.0.
     LastReleaseCounts,
+    /// A loss leaves no hosts to spare for survivors that are emptied.
+    EmptiedSurvivorsCount,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -44,6 +47,7 @@ pub const NEEDED: &[(Rule, Scenario)] = &[
     (Rule::RestartLacksATenth, Scenario::Upgraded),
     (Rule::LossKeepsMore, Scenario::Upgraded),
     (Rule::LastReleaseCounts, Scenario::Mixed),
+    (Rule::EmptiedSurvivorsCount, Scenario::Upgraded),
 ];
 
 pub fn explore(scenario: Scenario, without: Option<Rule>, search: Search) -> Report {
@@ -76,16 +80,21 @@ impl GivenUp {
     }
 
     fn may_give_up(&self, lost: usize, hosts: usize) -> bool {
-        let needed = survivors_needed(hosts, self.is_mixed && self.keeps(Rule::LastReleaseCounts));
+        let needed = match self.keeps(Rule::EmptiedSurvivorsCount) {
+            true => survivors_needed(hosts, self.is_mixed && self.keeps(Rule::LastReleaseCounts)),
+            false => hosts / 10 + 1,
+        };
         hosts - lost >= needed || !self.keeps(Rule::LossKeepsMore)
     }
 
-    /// Fewer than a margin never go on without an operator, even with `--trust-drives`.
+    /// Fewer than a margin never go on without an operator, even with `--trust-drives`. An empty folder is heard,
+    /// and is no part of a margin.
     fn restart(&self, booted: usize, hosts: usize) -> bool {
         let needs_only_a_majority = self.is_mixed || !self.keeps(Rule::RestartLacksATenth);
+        let heard = hosts.min(booted + EMPTIED_MAX);
         booted >= QUORUM_WITH_MARGIN
-            && (may_restart_without(hosts - booted, hosts)
-                || (needs_only_a_majority && is_majority(booted, hosts)))
+            && (may_restart_without(hosts - heard, hosts)
+                || (needs_only_a_majority && is_majority(heard, hosts)))
     }
 }
 

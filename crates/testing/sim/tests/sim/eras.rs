@@ -267,7 +267,7 @@ fn the_folder_of_a_drill_on_one_host_stops_no_running_cluster() {
         cluster.sleep(secs(10)).await;
         let lost = others.map(|node| cluster.member(node).name.clone()).to_vec();
         // With one host it can't salvage anything, but the epoch is forced first.
-        let _ = cluster.server(2).administer(ClusterCommand::AcceptLoss { lost }).await;
+        let _ = cluster.server(2).administer(ClusterCommand::AcceptLossOfDestroyed { lost }).await;
         assert_eq!(cluster.server(2).status().await.unwrap().nodes.len(), 1);
         save_through(&cluster, 0, WEDNESDAY).await;
         cluster.machine(2).set_isolated(false);

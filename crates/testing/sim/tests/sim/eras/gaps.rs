@@ -179,7 +179,7 @@ async fn give_up_an_era_unheard(cluster: &Cluster) -> (Vec<usize>, usize) {
     late.iter().for_each(|&node| cluster.start(node));
     cluster.start(cluster.add(cluster.size()));
     cluster.sleep(secs(20)).await;
-    let loss = ClusterCommand::AcceptLoss { lost: names(cluster, &voters) };
+    let loss = ClusterCommand::AcceptLossOfDestroyed { lost: names(cluster, &voters) };
     let _ = cluster.server(late[0]).administer(loss).await;
     cluster.sleep(secs(30)).await;
     assert_eq!(cluster.server(late[0]).status().await.unwrap().nodes.len(), 3);

@@ -102,16 +102,17 @@ async fn say_destroyed(cluster: &Cluster, via: usize, lost: &[usize]) {
 
 /// Bug 1725.
 #[test]
-fn a_loss_that_leaves_a_tenth_is_refused_until_another_host_is_started() {
+fn a_loss_that_leaves_a_tenth_is_refused_until_more_hosts_are_started() {
     Cluster::simulate(0, Layout::of(10), async |cluster| {
         let (mut left, mut lost, export) = lose_all_but(&cluster, 1).await;
         expect_too_few_survivors(&cluster, left[0], &lost).await;
-        left.extend(lost.pop());
+        left.extend(lost.drain(lost.len() - 2..));
         start(&cluster, &left[1..]).await;
-        let command = ClusterCommand::AcceptLoss { lost: names(&cluster, &lost) };
-        // No log can be salvaged before a third host has joined.
-        drop(cluster.server(left[0]).administer(command).await);
-        assert_eq!(status(&cluster, left[0]).await.nodes.len(), 2);
+        expect_too_few_survivors(&cluster, left[0], &lost).await;
+        left.extend(lost.pop());
+        start(&cluster, &left[3..]).await;
+        give_up(&cluster, left[0], &lost).await;
+        assert_eq!(status(&cluster, left[0]).await.nodes.len(), 4);
 
         expect_no_restart(&cluster, &lost, &export).await;
     });
@@ -125,31 +126,49 @@ fn a_tenth_of_the_hosts_go_on_once_the_rest_are_said_to_be_destroyed() {
     });
 }
 
-// Known issue: bug 3224. The loss leaves just enough hosts, and one of them is then emptied.
+/// Bug 3224. As many hosts are given up as may be, and then survivors are emptied beside them.
 #[test]
-#[should_panic(expected = "they resume unasked")]
 fn an_empty_folder_under_a_survivors_name_lets_no_given_up_hosts_restart() {
-    Cluster::simulate(0, Layout::of(6), async |cluster| {
-        let (left, lost, export) = lose_all_but(&cluster, 1).await;
-        let start_beside = |node: usize, peer: usize| {
-            cluster.start_with(node, |it| it.join = vec![cluster.machine(peer).address()]);
-        };
-        (6..8).for_each(|host| start_beside(cluster.add(host), left[0]));
-        give_up(&cluster, left[0], &lost).await;
-        cluster.sleep(secs(60)).await;
-        cluster.nodes().for_each(|node| cluster.machine(node).power_cut());
-        cluster.destroy(left[0]);
-        start_beside(left[0], lost[0]);
-        start(&cluster, &lost).await;
-        assert!(open_in_time(&cluster, &export, lost[0]).await.is_none(), "they resume unasked");
-    });
+    for (hosts, trust_drives) in [(5, false), (5, true), (6, false), (6, true), (8, false), (8, true)] {
+        Cluster::simulate(0, Layout { trust_drives, ..Layout::of(hosts) }, async |cluster| {
+            let voters = voters(&cluster).await;
+            let export = save_on(&cluster, &voters).await;
+            let mut lost = [voters.clone(), all_but(&cluster, &voters)].concat();
+            let mut left = vec![lost.pop().unwrap()];
+            lost.iter().for_each(|&node| cluster.machine(node).power_cut_losing_all());
+            cluster.sleep(secs(10)).await;
+            let start_beside = |node: usize, peer: usize| {
+                cluster.start_with(node, |it| it.join = vec![cluster.machine(peer).address()]);
+            };
+            (hosts..hosts + 2).for_each(|host| start_beside(cluster.add(host), left[0]));
+            loop {
+                let command = ClusterCommand::AcceptLoss { lost: names(&cluster, &lost) };
+                match cluster.server(left[0]).administer(command).await {
+                    Some(Ok(())) => break,
+                    refusal => assert!(format!("{refusal:?}").contains("--destroyed"), "{refusal:?}"),
+                }
+                left.extend(lost.pop());
+                start(&cluster, &left[left.len() - 1..]).await;
+            }
+            cluster.sleep(secs(60)).await;
+            cluster.nodes().for_each(|node| cluster.machine(node).power_cut());
+            for &node in left.iter().take(2) {
+                cluster.destroy(node);
+                start_beside(node, lost[0]);
+            }
+            start(&cluster, &lost).await;
+            assert!(open_in_time(&cluster, &export, lost[0]).await.is_none(), "they resume unasked");
+        });
+    }
 }
 
 /// Any of those that are given up may boot into 0.3.0, which restarts with a majority.
 #[test]
-fn until_the_upgrade_a_loss_must_leave_half_of_the_hosts() {
+fn until_the_upgrade_a_loss_must_leave_over_half_of_the_hosts() {
     Cluster::simulate(0, Layout { newest_format: 11, ..Layout::of(8) }, async |cluster| {
         let (left, mut lost, _) = lose_all_but(&cluster, 3).await;
+        expect_too_few_survivors(&cluster, left[0], &lost).await;
+        start(&cluster, &[lost.pop().unwrap()]).await;
         expect_too_few_survivors(&cluster, left[0], &lost).await;
         start(&cluster, &[lost.pop().unwrap()]).await;
         give_up(&cluster, left[0], &lost).await;
@@ -222,9 +241,9 @@ fn no_rejoin_lets_the_other_sides_salvage_replace_a_saved_write() {
         release(&cluster, "disk", real[0]).await;
         cut_off(&cluster, &ghosts);
         cluster.sleep(secs(10)).await;
-        for (side, other) in [(&real, &ghosts), (&ghosts, &real)] {
-            give_up(&cluster, side[0], other).await;
-        }
+        give_up(&cluster, real[0], &ghosts).await;
+        let false_word = ClusterCommand::AcceptLossOfDestroyed { lost: names(&cluster, &real) };
+        assert_eq!(cluster.server(ghosts[0]).administer(false_word).await, Some(Ok(())));
         write_block(&open_in_time(&cluster, "disk", real[0]).await.unwrap(), 0, 2).await;
         cluster.world.heal();
         cluster.sleep(secs(30)).await;
