@@ -42,7 +42,7 @@ A read that can't be made on a disk that lacks space fails after 27 s, and not 2
 In `full_vms`, `a_block_can_be_read_while_a_write_to_it_waits_for_room` was an expected failure. `a_read_passes_a_withheld_write_of_its_own_connection_which_is_saved_once_there_is_room` and
 `a_read_does_not_fail_with_a_write_that_another_connection_sent_at_the_same_time` are new. `a_write_that_waits_for_room_never_lands_after_another_connection_has_read_the_older_block` guards the reason for the wait.
 `a_block_can_be_read_while_another_connections_write_to_it_waits_for_room` is expected to fail.
-Since 0.4.0 the other connection is a migration's destination. Its read has no 2 s more, and times out with the write, so the test of those 2 s went with multi-conn.
+Since 0.4.0 the other connection is a migration's destination. Its read has no 2 s more, and times out with the write, so `a_read_does_not_fail_with_a_write_that_another_connection_…` is expected to fail too. The 2 s are tested on one connection, by `a_read_does_not_fail_with_a_write_that_was_sent_a_moment_before_…`.
 
 ## Attack
 

@@ -747,5 +747,6 @@ Each bug that isn't fixed is among the [known issues](../../README.md#known-issu
 | [3222](3222-start-without-an-anchor-accuses.md) | a start that can't use its anchor has the folder accused at the next boot | fixed |
 | [3223](3223-removal-refused-in-an-upgrade.md) | after a power cut in an upgrade, a host that is gone can't be removed | **open** |
 | [3224](3224-emptied-survivor-lets-ghosts-restart.md) | hosts that were given up restart beside a survivor's empty folder, and serve old data | fixed |
+| [3240](3240-advice-takes-two-removals.md) | after a power cut, the status names only one of two hosts that must be removed | **open** |
 
 <!-- End of the list. -->

@@ -582,11 +582,21 @@ fn a_clone_that_only_a_waiting_shard_knows_of_keeps_its_parent_s_blocks() {
     assert_eq!((0..50).filter(has_waited).take(3).count(), 3);
 }
 
-/// Bug 1380. Three of the shard's keepers have backups from before the clone, and the other two start late.
+/// Bug 1380.
 #[test]
 fn a_clone_that_only_late_hosts_know_of_keeps_its_parent_s_blocks() {
+    write_while_a_clones_hosts_are_late(20);
+}
+
+#[test]
+fn so_it_does_if_they_are_over_a_tenth_and_the_rest_are_resumed() {
+    write_while_a_clones_hosts_are_late(12);
+}
+
+/// Three of the shard's keepers have backups from before the clone, and the other two start late.
+fn write_while_a_clones_hosts_are_late(hosts: usize) {
     let has_waited = |&seed: &u64| {
-        Cluster::simulate(seed, Layout::of(20), async |cluster| {
+        Cluster::simulate(seed, Layout::of(hosts), async |cluster| {
             write_block(&create(&cluster, "disk", 0).await, 0, OLD).await;
             let export = reserve_at(&cluster, "disk", 0).await;
             cluster.sleep(2 * QUIET).await;
@@ -611,6 +621,9 @@ fn a_clone_that_only_late_hosts_know_of_keeps_its_parent_s_blocks() {
             cluster.nodes().for_each(|node| cluster.machine(node).drive().restore(&backups[node]));
             cluster.nodes().filter(|node| !late.contains(node)).for_each(|node| cluster.start(node));
             cluster.sleep(secs(30)).await;
+            if late.len() > hosts / 10 {
+                assert_eq!(crate::resuming::resume(&cluster, 0).await, Ok(()));
+            }
             write_block(&cluster.server(0).open(&export).await.unwrap(), 0, NEW).await;
             cluster.sleep(AUDITED).await;
             late.iter().for_each(|&node| cluster.start(node));

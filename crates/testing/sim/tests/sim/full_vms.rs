@@ -2,6 +2,7 @@
 
 use std::pin::Pin;
 use std::rc::Rc;
+use std::time::Duration;
 
 use kelpie_env::Bounds;
 use kelpie_node::Node;
@@ -294,6 +295,33 @@ fn a_write_that_waits_for_room_never_lands_after_another_connection_has_read_the
     }
 }
 
+/// Sends a write that finds no room, and a read of its first block on another connection. Says whether that succeeded.
+fn read_behind_a_strangers_write() -> bool {
+    Cluster::simulate(1, layout(), async |cluster| {
+        let [writer, reader] = connect_twice(&cluster).await;
+        let (write, saved) = until_withheld(&cluster, &writer).await;
+        assert_eq!(write.await, Err(IoError::NoSpace));
+        let read = async { cluster.rt().timeout(secs(30), reader.read(0, BLOCK)).await };
+        let (written, read) = futures::join!(write_piece(&writer, 0), read);
+        assert_eq!(written, Err(IoError::NoSpace));
+        let read = read.expect("a read had no answer in time");
+        assert_eq!(read_number(&reader, 0).await, saved);
+        read.inspect(|bytes| assert!(*bytes == block(saved), "wrong answer")).is_ok()
+    })
+}
+
+#[test]
+fn a_read_behind_another_connections_write_that_finds_no_room_is_answered_in_time() {
+    read_behind_a_strangers_write();
+}
+
+// Known issue: bug 230.
+#[test]
+#[should_panic(expected = "a read failed with another connection's write")]
+fn a_read_does_not_fail_with_a_write_that_another_connection_sent_at_the_same_time() {
+    assert!(read_behind_a_strangers_write(), "a read failed with another connection's write");
+}
+
 // Known issue: bug 230.
 #[test]
 #[should_panic(expected = "a read waited for another connection's write")]
@@ -429,4 +457,51 @@ fn a_trim_that_begins_and_ends_within_blocks_makes_room() {
         }
         expect_pieces(&guest, 2 + last / 2..=last).await;
     });
+}
+
+/// Writes until one fails, and then reads its blocks and one that isn't cached. That waits for a second write, which
+/// keeps the first withheld, and is sent so long after it. Gives the first one's number, and how long the read took.
+fn read_behind_a_failed_write(gap: impl Fn(u64) -> Duration) -> (u64, Duration) {
+    Cluster::simulate(1, layout(), async |cluster| {
+        create(&cluster, "disk", 1).await.write(0, block(1).repeat(PIECE as usize / BLOCK)).await.unwrap();
+        cluster.sleep(QUIET).await;
+        let guest = cluster.server(0).open("disk").await.unwrap();
+        cluster.sleep(QUIET).await;
+        for drive in [1, 2].map(|node| cluster.machine(node).drive()) {
+            drive.set_capacity(drive.used_space());
+        }
+        for number in 2..2000 {
+            // So that the second write is in the log before the keepers refuse the first.
+            cluster.machine(0).set_filter(Some(Filter::OutgoingLarge));
+            let first = async {
+                guest.write(0, block(number).repeat(7)).await.err()?;
+                let began = cluster.rt().now();
+                Some((guest.read(0, 8 * BLOCK).await, cluster.rt().now() - began))
+            };
+            let second = async {
+                cluster.sleep(gap(number)).await;
+                let deliver = async {
+                    cluster.sleep(secs(1) / 10).await;
+                    cluster.machine(0).set_filter(None);
+                };
+                futures::join!(guest.zero(PIECE, PIECE), deliver).0
+            };
+            if let (Some((read, took)), second) = futures::join!(first, second) {
+                assert_eq!(second, Err(IoError::NoSpace));
+                let read = read.expect("a read failed with a write");
+                assert!(read == [block(number - 1).repeat(7), block(1).to_vec()].concat(), "wrong answer");
+                return (number, took);
+            }
+        }
+        panic!("the drives never filled");
+    })
+}
+
+#[test]
+fn a_read_does_not_fail_with_a_write_that_was_sent_a_moment_before_and_keeps_a_failed_one_withheld() {
+    let (last, _) = read_behind_a_failed_write(|_| secs(2));
+    let limit = secs(25);
+    let gap = |number| if number == last { limit - Duration::from_micros(1) } else { secs(2) };
+    let (_, took) = read_behind_a_failed_write(gap);
+    assert!(took > limit && took < secs(30), "{took:?}");
 }

@@ -1,5 +1,6 @@
 //! Hosts that start before their data file system is mounted, and so on an empty folder.
 
+use std::ops::RangeInclusive;
 use std::rc::Rc;
 use std::time::Duration;
 
@@ -61,6 +62,14 @@ fn blocks_on(cluster: &Cluster, node: usize, number: u64) -> u64 {
 
 /// Gives three of the disk's keepers, of which one at most is a voter, and the other two.
 async fn create_and_split_keepers(cluster: &Cluster) -> (Vec<usize>, Vec<usize>) {
+    // Agreement would stop three voters, and after two it waits for an operator.
+    create_with_voters_among_three(cluster, 0..=1).await
+}
+
+async fn create_with_voters_among_three(
+    cluster: &Cluster,
+    wanted: RangeInclusive<usize>,
+) -> (Vec<usize>, Vec<usize>) {
     let voters = cluster.server(0).status().await.unwrap().voters;
     let is_voter = |node: &usize| voters.contains(&cluster.member(*node).name);
     loop {
@@ -68,10 +77,10 @@ async fn create_and_split_keepers(cluster: &Cluster) -> (Vec<usize>, Vec<usize>)
         let mut three = locate(cluster, "disk").await.0;
         three.sort_by_key(is_voter);
         let survivors = three.split_off(3);
-        if !is_voter(&three[1]) {
+        if wanted.contains(&three.iter().filter(|node| is_voter(node)).count()) {
             return (three, survivors);
         }
-        // Agreement would stop them, or with two wait for an operator. Another id has other keepers.
+        // Another id has other keepers.
         execute(cluster, "disk", DiskCommand::Delete { with_snapshots: false }).await;
     }
 }
@@ -148,6 +157,36 @@ fn three_hosts_that_start_unmounted_lose_no_saved_write() {
             cluster.until_healthy(RECOVERY).await;
             expect_slots(&open(&cluster, "disk").await, SLOTS, 2).await;
             expect_three_copies(&cluster, "disk").await;
+        });
+    }
+}
+
+#[test]
+fn nor_do_they_if_two_of_them_vote() {
+    for (seed, dead) in [(0, 0), (1, 0), (2, 0), (0, 1), (1, 1), (1, 2)] {
+        Cluster::simulate(seed, Layout::of(8), async |cluster| {
+            let (three, _) = create_with_voters_among_three(&cluster, 2..=2).await;
+            let guest = cluster.server(three[0]).open("disk").await.unwrap();
+            write_slots(&guest, SLOTS, 1).await;
+            save_twos_and_lose_power(&cluster, &guest, &three, Duration::ZERO).await;
+            three[..dead].iter().for_each(|&node| cluster.destroy(node));
+            let folders = start_unmounted(&cluster, &three[dead..]).await;
+            // With two dead, one voter is silent and only one is emptied.
+            if dead < 2 {
+                assert!(cluster.any_server().await.is_confirmation_advised().await);
+                administer(&cluster, ClusterCommand::ConfirmVoter).await;
+                cluster.sleep(secs(30)).await;
+            }
+            if dead == 0 {
+                expect_one_to_wait(&cluster).await;
+                mount_and_restart(&cluster, &folders).await;
+            } else {
+                let nodes = three[..dead].iter().map(|&node| cluster.member(node).name.clone()).collect();
+                administer(&cluster, ClusterCommand::Remove { nodes, yes: true }).await;
+                mount_and_restart(&cluster, &folders).await;
+                accept_any_loss(&cluster).await;
+            }
+            expect_recovery(&cluster, 2).await;
         });
     }
 }

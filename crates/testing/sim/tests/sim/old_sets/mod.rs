@@ -618,15 +618,54 @@ fn a_node_that_is_out_is_not_waited_for_if_no_keeper_is_lost() {
 fn one_removal_ends_the_wait_for_a_keeper_and_for_a_node_that_is_out() {
     for keeper_returns_empty in [false, true] {
         Cluster::simulate(1, layout(11, 11), async |cluster| {
-            let [keeper, bystander, asked] = cut_power_with_a_bystander_out(&cluster).await;
-            cluster.destroy(keeper);
-            let gone = if keeper_returns_empty { vec![bystander] } else { vec![keeper, bystander] };
-            cluster.nodes().filter(|index| !gone.contains(index)).for_each(|index| cluster.start(index));
+            let (gone, asked) = lose_a_keeper_beside_a_bystander(&cluster, keeper_returns_empty).await;
             expect_wait(&cluster, &gone, asked).await;
             administer(&cluster, ClusterCommand::Remove { nodes: names(&cluster, &gone), yes: false }).await;
             expect_both_writes(&cluster).await;
         });
     }
+}
+
+/// Gives those that stay away, and a keeper that runs.
+async fn lose_a_keeper_beside_a_bystander(cluster: &Cluster, returns_empty: bool) -> (Vec<usize>, usize) {
+    let [keeper, bystander, asked] = cut_power_with_a_bystander_out(cluster).await;
+    cluster.destroy(keeper);
+    let gone = if returns_empty { vec![bystander] } else { vec![keeper, bystander] };
+    cluster.nodes().filter(|index| !gone.contains(index)).for_each(|index| cluster.start(index));
+    (gone, asked)
+}
+
+#[test]
+fn so_it_does_if_the_keeper_is_over_a_tenth_of_the_hosts() {
+    for keeper_returns_empty in [false, true] {
+        Cluster::simulate(1, layout(7, 7), async |cluster| {
+            let (gone, asked) = lose_a_keeper_beside_a_bystander(&cluster, keeper_returns_empty).await;
+            expect_refusal(&cluster, "`kelpie member remove ", asked).await;
+            administer(&cluster, ClusterCommand::Remove { nodes: names(&cluster, &gone), yes: false }).await;
+            expect_both_writes(&cluster).await;
+        });
+    }
+}
+
+// Known issue: bug 3240.
+#[test]
+#[should_panic(expected = "the advice takes two removals")]
+fn the_advice_then_names_both_of_them() {
+    Cluster::simulate(1, layout(7, 7), async |cluster| {
+        let (gone, asked) = lose_a_keeper_beside_a_bystander(&cluster, false).await;
+        let advice = format!("`kelpie member remove {}`", names(&cluster, &gone).join(" "));
+        let problems = status_at_refusal(&cluster, asked).await.problems;
+        if problems.iter().any(|it| it.contains(&advice)) {
+            return;
+        }
+        for node in gone {
+            expect_wait(&cluster, &[node], asked).await;
+            let removal = ClusterCommand::Remove { nodes: names(&cluster, &[node]), yes: false };
+            administer(&cluster, removal).await;
+        }
+        expect_both_writes(&cluster).await;
+        panic!("the advice takes two removals");
+    });
 }
 
 /// All but a disk's keepers and one holder go back to snapshots from before it was made. Says whether that left the
