@@ -15,7 +15,7 @@ One host is out, the power fails, and a keeper is destroyed. 0.3.0 advised `kelp
 
 It wasn't traced. A guess: the advice goes by whom the takeovers wait for, and [the rule of a tenth](../../docs/epochs.md#the-rule-of-a-tenth) now holds them up before they have asked anybody.
 
-With one keeper emptied and a bystander down, of seven hosts, the status advises no removal at all, where 0.3.0 did. It advises `cluster resume` and `cluster confirm-voter`, and `resume --yes` ends the wait.
+With one keeper emptied and a bystander down, of seven hosts, the status advised no removal at all, where 0.3.0 did. It advised `cluster resume` and `cluster confirm-voter`, and `resume --yes` ended the wait. That looks like [bug 3260](3260-no-removal-advised-under-the-rule-of-a-tenth.md), and was not run again after its fix.
 
 ## Tests
 

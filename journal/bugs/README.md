@@ -748,6 +748,7 @@ Each bug that isn't fixed is among the [known issues](../../README.md#known-issu
 | [3223](3223-removal-refused-in-an-upgrade.md) | after a power cut in an upgrade, a host that is gone can't be removed | **open** |
 | [3224](3224-emptied-survivor-lets-ghosts-restart.md) | hosts that were given up restart beside a survivor's empty folder, and serve old data | fixed |
 | [3240](3240-advice-takes-two-removals.md) | after a power cut, the status names only one of two hosts that must be removed | **open** |
+| [3260](3260-no-removal-advised-under-the-rule-of-a-tenth.md) | after a power cut, the status advises no removal of a dead host that wasn't a voter | fixed |
 | [3270](3270-a-lost-call-fills-the-relay.md) | a lost call fills the only relay between two voters, and `confirm-voter` fails | **open** |
 
 <!-- End of the list. -->

@@ -6,7 +6,7 @@ use std::time::Duration;
 use kelpie_catalog::SHARDS;
 use kelpie_epoch::{Member, RackLoss, State};
 use kelpie_holder::Examples;
-use kelpie_membership::{Whereabouts, describe_sickness};
+use kelpie_membership::{Whereabouts, describe_sickness, tells_of_awaited_hosts};
 use kelpie_node_api::{Advice, DriveState};
 use kelpie_types::{COPIES, DiskId, NodeId, ObjectId};
 
@@ -211,11 +211,22 @@ impl RollCall<'_> {
         self.unheard().filter(move |_| is_lost)
     }
 
+    /// Voters that lack over a tenth of the hosts ask to be confirmed, but don't wait for hosts that a removal names. That
+    /// is advised only for as many as can be lost: more are far likelier to be booting.
+    fn removal_of_awaited_hosts(&self) -> Option<String> {
+        self.answers().find(|report| tells_of_awaited_hosts(&report.problems))?;
+        let is_missing =
+            |it: &&Member| it.state != State::Out && !self.running.contains(&it.id) && !self.is_emptied(it);
+        let missing = || self.unheard().filter(is_missing);
+        let hosts = BTreeSet::from_iter(missing().map(|member| &member.host)).len();
+        (1..COPIES).contains(&hosts).then(|| Advice::Remove { nodes: &as_arguments(missing()) }.to_string())
+    }
+
     /// Whom agreement waits for, and the one command that would end its wait and the logs' too.
     /// It names no node that is running, and an emptied one only if that can't be admitted otherwise.
     pub fn waits(&self, stranded: &Stranded) -> Vec<String> {
         if self.unconfirmed().is_some() {
-            return Vec::new();
+            return Vec::from_iter(self.removal_of_awaited_hosts());
         }
         if self.awaited.as_ref().is_some_and(|it| it.voters.is_empty() && !it.can_be_removed) {
             return vec![format!(

@@ -647,6 +647,25 @@ fn so_it_does_if_the_keeper_is_over_a_tenth_of_the_hosts() {
     }
 }
 
+/// Every voter answers, so nothing but the rule of a tenth makes them wait.
+#[test]
+fn one_removal_is_advised_for_hosts_that_are_no_voters_and_miss_a_power_cut() {
+    for count in 1..=2 {
+        Cluster::simulate(1, layout(7, 7), async |cluster| {
+            begin(&cluster).await;
+            save_second_write(&cluster, 0).await;
+            let voters = cluster.server(0).status().await.unwrap().voters;
+            let others = cluster.nodes().filter(|&index| !voters.contains(&cluster.member(index).name));
+            let gone = Vec::from_iter(others.take(count));
+            cluster.nodes().for_each(|index| cluster.machine(index).power_cut());
+            cluster.nodes().filter(|index| !gone.contains(index)).for_each(|index| cluster.start(index));
+            expect_wait(&cluster, &gone, cluster.index_of(&voters[0])).await;
+            administer(&cluster, ClusterCommand::Remove { nodes: names(&cluster, &gone), yes: false }).await;
+            expect_both_writes(&cluster).await;
+        });
+    }
+}
+
 // Known issue: bug 3240.
 #[test]
 #[should_panic(expected = "the advice takes two removals")]
