@@ -178,3 +178,16 @@ A bug that leaves a log with four keepers could hide there, though not in the ot
 
 [Bug 570](bugs/570-forced-out-host-renamed.md)'s fixes added a refusal, which the swarm at first accepted after any detach, and then also after any fault. It now judges each node that the refusal names.
 That must be the source, or one for which a detach was sent. Unless it is the destination itself, there must also have been a fault since the disk was reserved, as only a fault moves a node. No seed's schedule changed.
+
+## A migration that superseded itself
+
+Seed 534 failed with "migrating gave RefusedOnRepeat(Superseded)". The check was wrong, and no node changed.
+
+A migration to n8, which had lately joined, went through n5, which hadn't heard of it. The disk's log recorded the refusal, `NoSuchNode`, but took 2.4 s to commit it, and the tenant gave up after 2 s.
+It sent the same ticket through n4, which knew n8, and was told `Superseded`. Printing the abandoned attempt's answer showed both refusals, under one ticket. That is the rule in [the API](../docs/api.md):
+a refusal stops every earlier ticket, nothing has changed, and a client takes a new one. The tenant took itself for the only one to change the reservation, and forgot its own refusals.
+
+It now takes a new ticket for an attach or a migration, but only if the answer was to a repeat, and that very ticket went to a node that didn't know the one named. A migration must then have left no part at its destination,
+which is a new check, and the next answer is judged as the first would have been. Any other `Superseded` still fails the seed.
+
+Seed 534 passes, and seeds 0 to 7 have the traces that they had. `regressions::commands::a_migration_that_was_refused_for_an_unknown_node_needs_a_new_ticket_once_that_is_known` pins the nodes' side.

@@ -1,6 +1,6 @@
 //! Carrying a command through to a definite outcome, as a careful operator would.
 
-use std::cell::RefCell;
+use std::cell::{Cell, RefCell};
 use std::rc::Rc;
 use std::time::Duration;
 
@@ -29,17 +29,35 @@ enum Command {
     Reservation(ReservationCommand),
 }
 
+impl Command {
+    /// Whether it would give a part to a node that this one hasn't heard of.
+    fn names_stranger_to(&self, asked: &Node) -> bool {
+        matches!(
+            self,
+            Self::Reservation(ReservationCommand::Attach { node, .. } | ReservationCommand::Migrate { to: node, .. })
+                if asked.view().named(node).is_none()
+        )
+    }
+}
+
 /// The commands on one disk name.
 pub struct Commands {
     stage: Rc<Stage>,
     name: String,
     /// Commands that are over, and must do nothing if they turn up again.
     spent: RefCell<Vec<(Command, Ticket)>>,
+    /// The last ticket whose command [named a stranger](Command::names_stranger_to) to a node that it was sent to.
+    misdirected: Rc<Cell<Option<u64>>>,
 }
 
 impl Commands {
     pub fn new(stage: &Rc<Stage>, name: &str) -> Self {
-        Self { stage: stage.clone(), name: name.into(), spent: RefCell::default() }
+        Self {
+            stage: stage.clone(),
+            name: name.into(),
+            spent: RefCell::default(),
+            misdirected: Rc::default(),
+        }
     }
 
     /// Asks one node after another until one has an answer.
@@ -73,10 +91,16 @@ impl Commands {
         let (stage, server) = (&self.stage, self.stage.cluster.any_server().await);
         let (name, command, index) = (self.name.clone(), command.clone(), server.index);
         tracing::info!("{name}: {command:?} through n{index}");
+        let misdirected = self.misdirected.clone();
         let attempt = server.process.clone().spawn(async move {
-            let work = async move |node: Rc<Node>| match command {
-                Command::Disk(command) => node.execute(&name, command, ticket).await.map(|()| None),
-                Command::Reservation(command) => node.reserve(&name, command, ticket).await,
+            let work = async move |node: Rc<Node>| {
+                if command.names_stranger_to(&node) {
+                    misdirected.set(Some(ticket.id));
+                }
+                match command {
+                    Command::Disk(command) => node.execute(&name, command, ticket).await.map(|()| None),
+                    Command::Reservation(command) => node.reserve(&name, command, ticket).await,
+                }
             };
             server.call(work).await
         });
@@ -105,6 +129,15 @@ impl Commands {
 
     pub async fn reserve(&self, command: ReservationCommand) -> (Outcome, Option<Grant>) {
         self.carry_out(Command::Reservation(command)).await
+    }
+
+    /// Whether the last command's own refusal may have used up its ticket.
+    ///
+    /// A node that hasn't heard of the command's node puts that refusal on record. If its answer is lost,
+    /// a copy through a node that has heard finds nothing else against it, and is superseded.
+    pub fn may_have_superseded_itself(&self, outcome: &Outcome) -> bool {
+        *outcome == Outcome::RefusedOnRepeat(Refusal::Superseded)
+            && self.spent.borrow().last().is_some_and(|(_, ticket)| self.misdirected.get() == Some(ticket.id))
     }
 
     async fn carry_out(&self, command: Command) -> (Outcome, Option<Grant>) {

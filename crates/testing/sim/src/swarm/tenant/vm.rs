@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use kelpie_node::Handle;
 use kelpie_node_api::{
-    DiskCommand, Error, Exports, OutagePolicy, Refusal, Relay, ReservationCommand, Volume,
+    Control, DiskCommand, Error, Exports, Grant, OutagePolicy, Refusal, Relay, ReservationCommand, Volume,
 };
 use strum::VariantArray;
 
@@ -168,6 +168,23 @@ impl Tenant {
         self.stage.cluster.member(index).name.clone()
     }
 
+    /// Nobody else changes the reservation, so only its own refusal may supersede the command. Then it
+    /// takes a new ticket, as a client must, and the caller judges the answer to that.
+    async fn ask_for_part(&self, command: ReservationCommand) -> (Outcome, Option<Grant>) {
+        loop {
+            let (outcome, grant) = self.commands.reserve(command.clone()).await;
+            if !self.commands.may_have_superseded_itself(&outcome) {
+                return (outcome, grant);
+            }
+            if let ReservationCommand::Migrate { to, .. } = &command {
+                let disk = self.commands.query(async |node, name| node.disk(&name).await).await;
+                let held = disk.expect("a reserved disk exists").reservation.expect("it is reserved");
+                let has_part = held.nodes.iter().any(|part| part.node == *to);
+                assert!(!has_part, "wrong answer: {}: a refused migration was carried out", self.name);
+            }
+        }
+    }
+
     /// Starts a new VM anywhere. The old one, if there is one, runs on.
     async fn replace(&mut self, slot: &mut Option<Vm>, ended_exports: &mut Vec<String>) {
         let stage = self.stage.clone();
@@ -185,7 +202,7 @@ impl Tenant {
                 force,
                 machine: None,
             };
-            match self.commands.reserve(command).await {
+            match self.ask_for_part(command).await {
                 (_, Some(grant)) => break (index, grant.export),
                 (Outcome::Unavailable, _) => {}
                 // A node that has just joined isn't known everywhere.
@@ -331,7 +348,7 @@ impl Tenant {
             force: false,
             machine: None,
         };
-        let grant = match self.commands.reserve(command).await {
+        let grant = match self.ask_for_part(command).await {
             (_, Some(grant)) => grant,
             (
                 Outcome::Unavailable
@@ -363,7 +380,7 @@ impl Tenant {
             machine: None,
             managed: true,
         };
-        let export = match self.commands.reserve(command).await {
+        let export = match self.ask_for_part(command).await {
             (_, Some(grant)) => grant.export,
             (Outcome::Unavailable | Outcome::Refused(Refusal::NoSuchNode), _) => return,
             (Outcome::RefusedOnRepeat(Refusal::NoSuchNode), _) => return vm.is_spent = true,

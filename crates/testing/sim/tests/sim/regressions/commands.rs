@@ -46,6 +46,37 @@ fn a_late_copy_of_a_refused_delete_does_nothing() {
 }
 
 #[test]
+fn a_migration_that_was_refused_for_an_unknown_node_needs_a_new_ticket_once_that_is_known() {
+    Cluster::simulate(1, Layout::of(5), async |cluster| {
+        execute(&cluster, "disk", DiskCommand::Create { size: SIZE }).await;
+        reserve_at(&cluster, "disk", 0).await;
+        let server = cluster.server(1);
+        let new_ticket = async || server.call(async |node| node.ticket("disk").await).await.unwrap().unwrap();
+        let migrate = async |ticket| {
+            let command =
+                ReservationCommand::Migrate { to: "n5".into(), socket: None, machine: None, managed: true };
+            server
+                .call(async move |node| node.reserve("disk", command, ticket).await)
+                .await
+                .unwrap()
+                .map(drop)
+        };
+        let count_parts = async || {
+            let disk = server.call(async |node| node.disk("disk").await).await.unwrap().unwrap();
+            disk.reservation.unwrap().nodes.len()
+        };
+        let ticket = new_ticket().await;
+        assert_eq!(migrate(ticket).await, Err(Refusal::NoSuchNode.into()));
+        cluster.start(cluster.add(cluster.size()));
+        cluster.until_healthy(secs(120)).await;
+        assert_eq!(migrate(ticket).await, Err(Refusal::Superseded.into()));
+        assert_eq!(count_parts().await, 1);
+        assert_eq!(migrate(new_ticket().await).await, Ok(()));
+        assert_eq!(count_parts().await, 2);
+    });
+}
+
+#[test]
 fn a_first_attempt_that_was_held_up_does_nothing_once_its_repeat_has_been_refused() {
     Cluster::simulate(1, Layout::of(5), async |cluster| {
         let guest = create(&cluster, "disk", 0).await;
