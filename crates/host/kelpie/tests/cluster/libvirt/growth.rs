@@ -33,7 +33,7 @@ fn an_encrypted_disk_grows_and_one_that_holds_qcow2_is_refused() {
     let encrypted =
         format!("'nbd'><encryption format='luks'><secret type='passphrase' uuid='{SECRET}'/></encryption>");
     start_with(
-        "--object secret,id=s,data=made-up -f luks -o key-secret=s,iter-time=10 made 8M",
+        "--object secret,id=s,data=made-up -f luks -o key-secret=s,iter-time=10,hash-alg=sha512 made 8M",
         ("'nbd'>", &encrypted),
     );
     let before = capacity();
