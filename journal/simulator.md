@@ -191,3 +191,11 @@ It now takes a new ticket for an attach or a migration, but only if the answer w
 which is a new check, and the next answer is judged as the first would have been. Any other `Superseded` still fails the seed.
 
 Seed 534 passes, and seeds 0 to 7 have the traces that they had. `regressions::commands::a_migration_that_was_refused_for_an_unknown_node_needs_a_new_ticket_once_that_is_known` pins the nodes' side.
+
+## Seeds that ran differently the second time
+
+In the first sweep of 0.4.0, seven of 6,528 seeds failed the check that a replay has the first run's trace: 1308, 1993, 2291, 3712, 4485 and 4762, and 151 with `--chores`. Only the release build did that, and it did so the same way in every process. The two runs' logs were identical. The debug build had other traces for every seed that was compared, though with the same virtual times.
+
+We suspected state that outlives a run, and addresses, and found neither. Printing all that the trace hashes showed that task ids had slipped by two. A backtrace for each serial number then showed two sleeps, inside a shared ping, that made new timers in one run and kept them in the other. A sleep made a new timer whenever `Waker::will_wake` said no. That is only a best effort, and timers and tasks draw from one counter.
+
+A sleep now keeps its timer, and only replaces the waker. All seven pass. Every trace's hash has changed, but the virtual times of seeds 0 to 5 are the same to the nanosecond, and three seeds that failed for other reasons still did. **Why the two runs differed in that one poll wasn't found:** it may be an extra poll, or another copy of the waker's table. Either now has no effect.

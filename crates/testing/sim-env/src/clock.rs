@@ -68,13 +68,13 @@ impl Clock {
 pub(crate) struct Sleep {
     clock: Rc<Clock>,
     deadline: Instant,
-    timer: Option<(TimerId, std::task::Waker)>,
+    timer: Option<TimerId>,
     armed_at_rate: u64,
 }
 
 impl Sleep {
     fn disarm(&mut self) {
-        if let Some((id, _)) = self.timer.take() {
+        if let Some(id) = self.timer.take() {
             self.clock.executor.cancel(id);
         }
     }
@@ -88,14 +88,18 @@ impl Future for Sleep {
             return Poll::Ready(());
         }
         let (now, waker) = (self.clock.executor.now(), context.waker());
-        let is_armed =
-            self.timer.as_ref().is_some_and(|((due, _), armed)| *due > now && armed.will_wake(waker));
-        if !is_armed || self.armed_at_rate != self.clock.rate.get() {
-            self.disarm();
-            self.armed_at_rate = self.clock.rate.get();
-            if let Some(time) = self.clock.time_of(self.deadline) {
-                let wake = Event::Wake { waker: waker.clone(), clock: self.clock.id };
-                self.timer = Some((self.clock.executor.at(time, wake), waker.clone()));
+        let is_same_rate = self.armed_at_rate == self.clock.rate.get();
+        match self.timer.filter(|&(due, _)| due > now && is_same_rate) {
+            // It keeps its place among timers that are due together. If a new waker made a new timer, schedules would
+            // depend on `will_wake`, which is only a best effort.
+            Some(timer) => self.clock.executor.redirect(timer, waker),
+            None => {
+                self.disarm();
+                self.armed_at_rate = self.clock.rate.get();
+                if let Some(time) = self.clock.time_of(self.deadline) {
+                    let wake = Event::Wake { waker: waker.clone(), clock: self.clock.id };
+                    self.timer = Some(self.clock.executor.at(time, wake));
+                }
             }
         }
         Poll::Pending

@@ -181,6 +181,17 @@ impl Executor {
         self.at(self.now() + delay.as_nanos() as u64, Event::Run(Box::new(action)));
     }
 
+    /// Has a sleep's timer wake this instead.
+    pub fn redirect(&self, id: TimerId, to: &Waker) {
+        // Dropping a waker may drop other sleeps, so that waits until the timers are free.
+        let _replaced = match self.timers.borrow_mut().get_mut(&id) {
+            Some(Event::Wake { waker, .. }) if !waker.will_wake(to) => {
+                Some(std::mem::replace(waker, to.clone()))
+            }
+            _ => None,
+        };
+    }
+
     pub fn cancel(&self, id: TimerId) {
         let _event = self.timers.borrow_mut().remove(&id);
     }
