@@ -52,6 +52,17 @@ None of these was run to a result.
 
 - A member's lie may still trip an assertion, or overflow a log's position ([bug 2483](bugs/2483-a-lying-member-can-crash-a-node.md)). Lies in replies were tried one at a time, and none during a repair, a resume or a salvage.
 
+## From the work on 0.4.0
+
+- `chaos::two_voters_may_forget_anything` failed with "a needless wait" at 1000d8d0, which has the anchor and not the rule of a tenth. It passed 500 seeds afterwards. That rule also changed when the test's operator confirms, and the failure wasn't traced.
+- `check` reported 16 leaked copies after an outside test's rollbacks. Nobody looked whether they were freed later.
+- `accept-loss` empties the caches of inode pages too, which may have a page's last copy. No test covers that.
+- `accept-loss --keep` of the other side, which is bug 2401's way out, gives up whatever only the refused side has. The refusal says so.
+- No model covers `VoteWithout`, or the exemption of up to five hosts from the rule of a tenth. A node of 0.3.0 that is given `accept-loss` doesn't check that rule.
+- The check of a loopback client's user needs the kernel's `sock_diag`. Without it every such URL is refused, the quick start's included. No kernel without it was tried.
+- Under storms, repair ran at 3.5 MiB/s a host, and ended only because the load did ([the rig](rig.md)).
+- The refactorings of `peers`, the gateway and the node were checked by the traces of 31, 44 and 28 seeds, and not of thousands.
+
 ## The checks
 
 - A vhost-user guest's stamp has no model.

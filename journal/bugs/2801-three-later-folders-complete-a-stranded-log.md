@@ -19,7 +19,7 @@ From the seed's log, and by reading: the three folders are a quorum, as in [bug 
 
 ## Why it stays
 
-Nothing was tried. Three strays are beyond the [fault model](../fault-model.md), but the judge doesn't excuse them, so other seeds can fail in this way.
+Nothing was tried. Three strays are beyond the [fault model](../../docs/fault-model.md), but the judge doesn't excuse them, so other seeds can fail in this way.
 
 ## Tests
 
