@@ -113,4 +113,20 @@ The number of seeds went by the cores, and fuzzers and property tests drew their
 
 ### The whole
 
-By arithmetic, the stages add up to about 46,000 core-seconds, or 24 minutes, which **misses the aim of 20**.
+We had estimated 46,000 core-seconds. One run of 62b5b63c, in a fresh clone on 32 cores, passed in **1,541 s, which misses the aim of 20 minutes.** At c533d1cd two runs took 2,037 and 2,716 s, with 128 fewer seeds.
+The test packages were installed already. For three of its last five minutes, an audit and seven small clusters ran beside it, so it would have been somewhat quicker alone.
+
+| Stage | Began, s | Took, s | CPU, s |
+|---|--:|--:|--:|
+| The tests' build | 0 | 291 | 3,813 |
+| `simulator`: its build, and 6,528 seeds | 0 | 1,541 | 21,961 |
+| `devices`: 9 tests | 291 | 41 | 100 |
+| `scripted`: 1,312 tests, and 226 with threads | 291 | 837 | 6,466 |
+| `workspace`: 1,610 tests | 332 | 527 | 4,528 |
+| `audit`: 44 trials | 859 | 196 | 4,095 |
+| `fuzz` | 1,055 | 47 | 314 |
+| `lint` | 1,128 | 112 | 504 |
+| Builds ahead, and tools | | | 5,291 |
+| In all | | 1,541 | 47,072 |
+
+The cores were 95% busy, so no order of stages can help further. Twenty minutes takes 10,000 fewer core-seconds, and the seeds are nearly half of all. The two savings above that were left out, no replay and link-time optimisation, would by arithmetic give about 8,000.

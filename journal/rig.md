@@ -91,3 +91,20 @@ Neither had a wrong answer or an error, and no disk waited over 1 s. **No cost s
 | A node's memory beyond its cache, MiB | 253, 255, 257 | 262, 260, 269 |
 
 The anchors were on the VM's own drive, so their writes aren't among the drive bytes.
+
+### With the restructurings
+
+`62b5b63c` also has one owner of a disk's state, and the node's parts. It took turns with 0.3.0 in the same row, with seed 4. No run had a wrong answer or an error.
+
+| | 0.3.0 | `62b5b63c` |
+|---|--:|--:|
+| After the freeze: p99, ms | 60, 59, 50 | 65, 64, 49 |
+| … p99.9 | 99, 75, 75 | 113, 136, 68 |
+| … longest wait of any kind | 362, 454, 444 | 516, 607, 395 |
+| Before it: p99 | 38 to 47 | 49 to 60 |
+| Back to three copies, s | 39.6, 39.6, 39.6 | 40.1, 40.1, 38.1 |
+| CPU for an I/O before the freeze, µs | 565, 592, 564 | 615, 607, 586 |
+| A node's memory beyond its cache, MiB | 252, 260, 264 | 264, 274, 257 |
+| The VM's wait for its host's cores, s | 2.2, 6.1, 2.3 | 10.2, 35.7, 4.6 |
+
+**This may be a cost:** the median CPU is 7% higher, and the p99 before the freeze was higher in every run. But the two slower runs also waited longest for the host's cores, so these runs can't tell. No change was timed by itself.

@@ -188,7 +188,7 @@ It sent the same ticket through n4, which knew n8, and was told `Superseded`. Pr
 a refusal stops every earlier ticket, nothing has changed, and a client takes a new one. The tenant took itself for the only one to change the reservation, and forgot its own refusals.
 
 It now takes a new ticket for an attach or a migration, but only if the answer was to a repeat, and that very ticket went to a node that didn't know the one named. A migration must then have left no part at its destination,
-which is a new check, and the next answer is judged as the first would have been. Any other `Superseded` still fails the seed.
+which is a new check, and the next answer is judged as the first would have been. Any other `Superseded` still fails the seed. Somebody who didn't write this change read it, and found it as strict.
 
 Seed 534 passes, and seeds 0 to 7 have the traces that they had. `regressions::commands::a_migration_that_was_refused_for_an_unknown_node_needs_a_new_ticket_once_that_is_known` pins the nodes' side.
 

@@ -33,3 +33,5 @@ It allows for the two losses that the promises bear. Three or more survivors tha
 `rivals::given_up::an_empty_folder_under_a_survivors_name_lets_no_given_up_hosts_restart` failed on six hosts before the fix. It now gives up as many of five, six and eight hosts as it may, with and without `--trust-drives`, and empties two survivors.
 
 Four tests whose faults need a larger loss than is now allowed give `--destroyed`, and assert what they did before: two in `eras::gaps`, the drill on one host, and `no_rejoin_lets_the_other_sides_salvage_replace_a_saved_write`. The two tests of the refusal have the new counts.
+
+On real nodes, the outside test's script now ends at its `accept-loss`, which is refused.
