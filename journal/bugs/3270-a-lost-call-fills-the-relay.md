@@ -1,10 +1,6 @@
 # Bug 3270: a lost call fills the only relay between two voters, and `confirm-voter` fails
 
-Status: open.
-
-Harm: error.
-
-Known issue: If one of three voters is emptied, and the link between the other two is broken, they talk through the emptied one. While lost calls fill its places for passing calls on, `status` doesn't advise `confirm-voter`, and that command says that too few voters answer. The disks wait meanwhile. Run it again after 5 s. This has been seen only in the simulator, with one place instead of 128.
+Status: fixed.
 
 ## How it showed
 
@@ -33,13 +29,11 @@ The complaint looks like damage to every copy, but recovery had only had 11 s. T
 `admit_relay`, in membership's `relay.rs`, passes on at most `long_calls` calls to one address, so that a silent address can't fill the relay's lane. A call whose request or reply is lost keeps its place for `RELAY_TIMEOUT`, which is 5 s.
 A probe of the voters lasts 1.5 s. It sends four copies so as to bear a lost message, but with one place the relay refuses them all. The voter then counts as silent, and both the advice and the command need every voter's answer.
 
-## What would fix it
+## Fix
 
-Neither of these has been tried.
-
-- A new call could take the place of the oldest, once that has waited for longer than a probe's interval between copies. It must not starve votes that wait for a slow sync. This shifts every seed that fills a relay, so it needs a whole sweep.
-- `confirm-voter` could probe for longer than `RELAY_TIMEOUT`. That leaves the advice missing, and slows the answer when a voter is really down.
+A new call takes the place of the oldest, once that has waited for a second. A probe's last copy comes later than that. A vote that waits longer for a sync is displaced only while all 128 places are taken.
+Having `confirm-voter` probe for longer than `RELAY_TIMEOUT` was only thought about. It would leave the advice missing, and slow the answer when a voter is really down.
 
 ## Tests
 
-Seed 1498 is expected to fail. There is no scripted test yet.
+`a_lost_call_does_not_keep_the_only_relay_s_place` fails without the fix.

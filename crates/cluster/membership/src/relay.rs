@@ -5,13 +5,13 @@
 //! So `peers` can't help, and any node that has an epoch of this cluster passes these calls on.
 
 use std::collections::BTreeSet;
-use std::rc::{Rc, Weak};
+use std::rc::Rc;
 use std::time::Duration;
 
 use bytes::Bytes;
 use futures::FutureExt;
 use futures::future::select_ok;
-use kelpie_env::{Address, Bound, Lane, NetError};
+use kelpie_env::{Address, Bound, Instant, Lane, NetError, race};
 use kelpie_epoch::State;
 use kelpie_types::codec;
 use tokio::sync::oneshot;
@@ -22,6 +22,9 @@ use crate::wire::{Answer, Ask, Envelope, Sender};
 
 /// No call that may be relayed waits for longer.
 const RELAY_TIMEOUT: Duration = Duration::from_secs(5);
+/// A call that has been passed on this long ago may be lost, and gives its place to a new one if there is no other.
+/// Some copy of each probe comes later than this.
+const PLACE_KEPT_FOR: Duration = Duration::from_secs(1);
 /// The last draw may be of a silent relay, which may be back. A wish that goes to a dead one leaves its voter without it
 /// for seconds, so that must be rare even if half of them are dead.
 const RELAY_DRAWS: usize = 6;
@@ -30,8 +33,15 @@ const UNANSWERED_MAX: usize = 1024;
 
 /// The addresses at which the last direct call failed.
 pub type Unanswered = BTreeSet<Address>;
-/// Where each call that is being passed on is going. An entry lapses with its call.
-pub type Relaying = Vec<Weak<Address>>;
+/// The calls that are being passed on, oldest first.
+pub type Relaying = Vec<Place>;
+
+/// It lapses with its call, and dropping it ends the call.
+pub struct Place {
+    to: Address,
+    taken_at: Instant,
+    holder: oneshot::Sender<()>,
+}
 
 impl Node {
     /// Gives the encoded reply.
@@ -68,22 +78,24 @@ impl Node {
 
     /// Passes a request on, always directly, so that none can go round in circles.
     pub async fn relay(&self, to: &Address, request: Bytes) -> Answer {
-        let Some(_place) = self.admit_relay(to) else { return Answer::Relayed(None) };
-        Answer::Relayed(self.transmit(to, Lane::Synced, request, RELAY_TIMEOUT).await.ok())
+        let Some(displaced) = self.admit_relay(to) else { return Answer::Relayed(None) };
+        let reply = self.transmit(to, Lane::Synced, request, RELAY_TIMEOUT).map(Result::ok);
+        Answer::Relayed(race(reply, displaced.map(|_| None)).await)
     }
 
     /// Calls for a silent address would otherwise fill this node's lane, and its own votes wouldn't be heard.
-    fn admit_relay(&self, to: &Address) -> Option<Rc<Address>> {
-        let mut relaying = self.relaying.borrow_mut();
-        relaying.retain(|call| call.strong_count() > 0);
-        let under_way = relaying.iter().filter_map(Weak::upgrade).filter(|address| **address == *to).count();
-        if under_way >= self.env.rt.bounds().long_calls {
-            self.env.rt.reached(Bound::LongCalls);
-            return None;
+    fn admit_relay(&self, to: &Address) -> Option<oneshot::Receiver<()>> {
+        let (mut relaying, rt) = (self.relaying.borrow_mut(), &self.env.rt);
+        relaying.retain(|place| !place.holder.is_closed());
+        if relaying.iter().filter(|place| place.to == *to).count() >= rt.bounds().long_calls {
+            rt.reached(Bound::LongCalls);
+            let is_stale = |place: &Place| place.to == *to && rt.now() - place.taken_at >= PLACE_KEPT_FOR;
+            let stale = relaying.iter().position(is_stale)?;
+            relaying.remove(stale);
         }
-        let place = Rc::new(to.clone());
-        relaying.push(Rc::downgrade(&place));
-        Some(place)
+        let (holder, displaced) = oneshot::channel();
+        relaying.push(Place { to: to.clone(), taken_at: rt.now(), holder });
+        Some(displaced)
     }
 
     fn encode(&self, body: Ask) -> Bytes {

@@ -11,11 +11,4 @@ pub struct ExpectedFailure {
     pub complaint: &'static str,
 }
 
-pub const EXPECTED_FAILURES: &[ExpectedFailure] = &[
-    // Known issue: bug 3270.
-    ExpectedFailure {
-        seed: 1498,
-        kind: Kind::Plain,
-        complaint: "not healthy after 120s: 3 of 3 nodes report, [\"recovery has 9 partitions to compare",
-    },
-];
+pub const EXPECTED_FAILURES: &[ExpectedFailure] = &[];

@@ -187,6 +187,23 @@ fn three_voters_admit_an_emptied_one_across_a_broken_link() {
     }
 }
 
+/// Bug 3270.
+#[test]
+fn a_lost_call_does_not_keep_the_only_relay_s_place() {
+    for seed in 0..8 {
+        let mut cluster = Cluster::formed(seed, 3);
+        cluster.world.set_bounds(Bounds { requests_per_peer: 8, long_calls: 1, ..Bounds::STANDARD });
+        cluster.world.cut(cluster.machine(0), cluster.machine(1));
+        wipe(&cluster, 2);
+        cluster.start(2);
+        cluster.run_for(secs(20));
+        cluster.world.cut_one_way(cluster.machine(2), cluster.machine(1));
+        cluster.awaited_voters(0);
+        cluster.world.mend(cluster.machine(2), cluster.machine(1));
+        assert_eq!(cluster.confirm_voters(0), Some(Ok(())), "seed {seed}");
+    }
+}
+
 /// The newcomer behind the link moves too, so nobody can call it, and it has to learn the address from the other.
 #[test]
 fn a_voter_that_moves_twice_is_found_across_a_broken_link() {
