@@ -70,7 +70,7 @@ Five to eight nodes, with volumes put back by copies that kept their birthmarks.
 ## What it didn't end
 
 - [Hosts that go back whole](bugs/3000-hosts-that-go-back-whole.md), and [an operator's false word](bugs/3001-an-operators-word-is-false.md).
-- A node that runs on through a restore. We expected that dropping the forks' exception for a keeper that never stopped would end bug 1728. It keeps the undone writes out, but that node's write-back still overwrites restored blocks.
+- A node that runs on through a restore. We expected that dropping the forks' exception for a keeper that never stopped would end bug 1728. It keeps the undone writes out, but that node's write-back still overwrote restored blocks, until [holders fenced it](bugs/1728-later-folder-is-taken-up.md).
 - Bugs 1000 and 703 now take hosts that go back whole: each has a test in which anchors that stayed end it. Bug 1202 has emptied folders and no rollback, and is as it was. Bug 2275's test restores whole hosts, and is as it was too. With anchors that stay, the restored hosts keep the later era, so by reasoning it can't arise.
 
 Telling separate drives goes by `/proc/cpuinfo` and `/sys`. It was tested on a made-up tree, and on a virtual machine, and never on bare metal. It knows SATA, SAS and NVMe on PCI. Hardware RAID, NVMe's native multipath, btrfs, ZFS and every processor but x86 count as unknown, and so need `anchor`.

@@ -1,16 +1,21 @@
 # Bug 1728: one later folder brings undone writes back, and turns restored blocks into errors
 
-Status: partly fixed.
-
-Harm: stop.
-
-Known issue: If a node keeps running while the other hosts are restored, it writes later data over some restored blocks, which then give errors once `accept-loss --keep` has chosen the backup. `check` names them. Stop every node, and restore again.
+Status: fixed.
 
 Hosts that are restored without [their anchors](../anchor.md) have lost their logs, so no disk goes on unasked, and a later folder is one side of a fork. That holds beside a keeper that never stopped too: once three seats are lost on copies, the log needs a salvage anyway, and the exception for such a keeper no longer applies (`log/src/forks.rs`). With whole hosts, the undone writes still come back, which is [bug 3000](3000-hosts-that-go-back-whole.md).
 
-What is left here is that node's gateway. It is still the disk's writer, and the holders take its write-back of writes that were committed, which replaces blocks in place. Stopping that would take holders that fence a writer, which wasn't tried. No read is wrong, and the backups themselves are unharmed.
+That left the gateway of a node that runs on through the restore. It was still the disk's writer, and the holders took its write-back of committed writes, which replaced restored blocks in place. Those gave errors until a second restore.
 
-`a_later_folder_brings_nothing_back_beside_hosts_whose_anchors_stayed` and `a_node_that_never_stopped_brings_nothing_back_and_a_second_restore_is_whole` are the tests, and `a_node_that_never_stopped_overwrites_no_restored_block` is expected to fail. The rest of this page is from before the anchor.
+Holders now fence such a writer, with no new message or field. The model `late_writers` has a counterexample without any one of the three rules:
+
+1. A writer sends changes, or orders to free, only in an epoch in which its keepers have confirmed it. Restored keepers have new incarnations, and confirm nobody.
+2. A holder takes none until an epoch lists its node's incarnation.
+3. Nor then any that names an earlier epoch. An order to free names none, so its sender drops it once the holder's incarnation has changed since the proof.
+
+Confirming before each checkpoint was only thought through: it costs two calls each time, and a writer that pauses after the confirmation still gets through. So was fencing only holders whose anchors accuse them, which would depend on noticing the restore.
+The rules cost one confirmation for each session and epoch, and a rebooted host takes write-back only once the voters have listed it. A gateway of 0.3.0 doesn't keep the first rule.
+
+`a_later_folder_brings_nothing_back_beside_hosts_whose_anchors_stayed` and `a_node_that_never_stopped_brings_nothing_back_and_a_second_restore_is_whole` are tests, and `a_node_that_never_stopped_overwrites_no_restored_block` was the expected failure. The pauses of rules 2 and 3 are tested only in the model. The rest of this page is from before the anchor.
 
 ## How it showed
 

@@ -411,7 +411,7 @@ Each bug that isn't fixed is among the [known issues](../../README.md#known-issu
 | [1725](1725-given-up-hosts-go-on.md) | hosts that were given up serve an ended export | fixed |
 | [1726](1726-ghosts-outlast-the-real-cluster.md) | ghosts go on serving beside the real members | **partly fixed** |
 | [1727](1727-stale-guest-is-served.md) | a guest with a stale cache is served, and overwrites a saved write | **partly fixed** |
-| [1728](1728-later-folder-is-taken-up.md) | one later folder brings undone writes back, and turns restored blocks into errors | **partly fixed** |
+| [1728](1728-later-folder-is-taken-up.md) | one later folder brings undone writes back, and turns restored blocks into errors | fixed |
 | [1729](1729-rejoin-erases-last-copies.md) | `--rejoin` erases the last copies of a saved write | fixed |
 | [1730](1730-accept-loss-makes-two-histories.md) | `accept-loss` leaves a disk stopped with "two histories", though nothing was restored | fixed |
 | [1731](1731-bad-sector-under-the-cleaner.md) | one bad sector under a keeper's files halted the node | fixed |
@@ -749,6 +749,6 @@ Each bug that isn't fixed is among the [known issues](../../README.md#known-issu
 | [3224](3224-emptied-survivor-lets-ghosts-restart.md) | hosts that were given up restart beside a survivor's empty folder, and serve old data | fixed |
 | [3240](3240-advice-takes-two-removals.md) | after a power cut, the status names only one of two hosts that must be removed | **open** |
 | [3260](3260-no-removal-advised-under-the-rule-of-a-tenth.md) | after a power cut, the status advises no removal of a dead host that wasn't a voter | fixed |
-| [3270](3270-a-lost-call-fills-the-relay.md) | a lost call fills the only relay between two voters, and `confirm-voter` fails | **open** |
+| [3270](3270-a-lost-call-fills-the-relay.md) | a lost call fills the only relay between two voters, and `confirm-voter` fails | fixed |
 
 <!-- End of the list. -->

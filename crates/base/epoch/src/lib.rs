@@ -253,6 +253,11 @@ impl Epoch {
         self.members.binary_search_by_key(&id, |member| member.id).ok().map(|index| &self.members[index])
     }
 
+    /// It changes when the node's host reboots, or its files are found to have changed.
+    pub fn keeper_incarnation(&self, id: NodeId) -> Option<Incarnation> {
+        self.member(id).map(|member| member.keeper_incarnation)
+    }
+
     pub fn named(&self, name: &str) -> Option<&Member> {
         self.members.iter().find(|member| member.name == name)
     }

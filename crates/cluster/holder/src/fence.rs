@@ -1,24 +1,40 @@
-//! A salvage gives up a log's last records, so nothing that came of those may change an object afterwards.
+//! A salvage gives up a log's last records, and a restore undoes them. Nothing that came of those may change an object
+//! afterwards.
 //!
 //! No log is salvaged until every node has the epoch that accepted the loss. From then on a holder refuses what was
-//! [sent before it](kelpie_peers::Peers::predates_accepted_loss), and serves no read until the changes that it had
+//! [sent before it](kelpie_peers::Peers::is_fenced_off), and serves no read until the changes that it had
 //! already taken have ended.
+//!
+//! A restored host has a new incarnation. Its holder takes changes only from the epoch on that lists it, and a writer
+//! is confirmed by its keepers in each epoch before it sends any. Restored keepers confirm nobody.
 
-use std::cell::RefCell;
+use std::cell::{Cell, RefCell};
 use std::collections::BTreeMap;
 
 use kelpie_env::Signal;
+use kelpie_peers::Peers;
+use kelpie_types::Incarnation;
 
 #[derive(Default)]
 pub(crate) struct Fence {
     /// How many changes are under way, by the count of accepted losses when they came.
     under_way: RefCell<BTreeMap<u64, usize>>,
     ended: Signal,
+    /// That of this node's keeper, once it is known.
+    incarnation: Cell<Option<Incarnation>>,
 }
 
 pub(crate) struct UnderWay<'a>(&'a Fence, u64);
 
 impl Fence {
+    pub fn set_incarnation(&self, incarnation: Incarnation) {
+        self.incarnation.set(Some(incarnation));
+    }
+
+    pub fn is_listed(&self, peers: &Peers) -> bool {
+        self.incarnation.get().is_some_and(|own| peers.view().keeper_incarnation(peers.me()) == Some(own))
+    }
+
     pub fn begin(&self, losses_accepted: u64) -> UnderWay<'_> {
         *self.under_way.borrow_mut().entry(losses_accepted).or_default() += 1;
         UnderWay(self, losses_accepted)

@@ -29,7 +29,7 @@ use kelpie_env::{Folder, Instant, Pacer, Signal};
 use kelpie_epoch::Usage;
 use kelpie_peers::Peers;
 pub use kelpie_store::Space;
-use kelpie_types::{DiskId, ObjectId, Partition, Position};
+use kelpie_types::{DiskId, Incarnation, ObjectId, Partition, Position};
 pub use lost_writes::LeftBehind;
 pub use messages::{Garbage, Reading};
 use recovery::{Cause, Pass};
@@ -192,6 +192,11 @@ impl Holder {
         peers.serve_once_ready(&holder, is_ready, Self::compare);
         peers.serve_once_ready(&holder, is_ready, Self::consider_offer);
         holder
+    }
+
+    /// It takes write-back only once an epoch lists this, which is its node's keeper's.
+    pub fn set_incarnation(&self, incarnation: Incarnation) {
+        self.fence.set_incarnation(incarnation);
     }
 
     /// See [`Drives::put_in_service`].

@@ -45,7 +45,7 @@ impl Holder {
     }
 
     pub(crate) async fn merge(self: Rc<Self>, _: NodeId, merge: Merge) -> Result<(), NotStored> {
-        if self.peers.predates_accepted_loss(merge.epoch) {
+        if !self.fence.is_listed(&self.peers) || self.peers.is_fenced_off(merge.epoch) {
             return Err(NotStored::TryAgain);
         }
         let _under_way = self.fence.begin(self.peers.view().losses_accepted);
@@ -108,6 +108,10 @@ impl Holder {
     }
 
     pub(crate) async fn free(self: Rc<Self>, _: NodeId, Free(garbage): Free) {
+        // A host that has rebooted audits all its copies anyway.
+        if !self.fence.is_listed(&self.peers) {
+            return;
+        }
         futures::future::join_all(garbage.into_iter().map(|garbage| self.discard(garbage))).await;
     }
 

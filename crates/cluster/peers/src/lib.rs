@@ -39,7 +39,7 @@ pub use envelope::{Call, Handling, Kind};
 use inquiries::Inquiries;
 use kelpie_env::{Address, Network, Rt};
 use kelpie_epoch::{View, Views};
-use kelpie_types::{EpochId, Map, NodeId};
+use kelpie_types::{EpochId, Incarnation, Map, NodeId};
 pub use policy::{
     AnyWay, ByWayOf, Once, Policy, Reliable, Repeated, Request, UnlessDead, Untimed, WhileAlive, With,
 };
@@ -100,8 +100,8 @@ struct Inner {
     membership: Box<dyn Membership>,
     /// The members whose last message told of a newer epoch than this node then had, each with that number.
     ahead: RefCell<Map<NodeId, u64>>,
-    /// How many losses have been accepted, and the earliest epoch that is known to have them all.
-    accepted_losses: Cell<(u64, u64)>,
+    /// How many losses have been accepted and this node's incarnation, and the earliest epoch known to have both.
+    fence: Cell<((u64, Option<Incarnation>), u64)>,
     absences: Cell<ghosts::Absences>,
     admission: Admission,
     /// Of the calls that it passes on for others.
@@ -138,7 +138,7 @@ impl Peers {
             views,
             membership: Box::new(membership),
             ahead: RefCell::default(),
-            accepted_losses: Cell::default(),
+            fence: Cell::default(),
             absences: Cell::default(),
             admission: Admission::default(),
             relay_admission: Admission::default(),
@@ -210,12 +210,13 @@ impl Peers {
         view.is_up(node) && self.0.ahead.borrow().get(&node).is_some_and(|&number| number > view.number)
     }
 
-    /// Whether a loss may have been accepted since the epoch with this number. A change to objects that was sent then
-    /// may be of records that a salvage has given up.
-    pub fn predates_accepted_loss(&self, epoch: u64) -> bool {
-        let (view, known) = (self.view(), &self.0.accepted_losses);
-        if known.get().0 != view.losses_accepted {
-            known.set((view.losses_accepted, view.number));
+    /// Whether a loss may have been accepted, or this host rebooted, since the epoch with this number. A change to
+    /// objects that was sent then may be of records that a salvage has given up, or a restore has undone.
+    pub fn is_fenced_off(&self, epoch: u64) -> bool {
+        let (view, known) = (self.view(), &self.0.fence);
+        let fence = (view.losses_accepted, view.keeper_incarnation(self.me()));
+        if known.get().0 != fence {
+            known.set((fence, view.number));
         }
         epoch < known.get().1
     }

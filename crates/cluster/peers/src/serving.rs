@@ -150,7 +150,7 @@ impl Peers {
         if self.0.membership.is_contested()
             || self.holds_up(header.kind)
             || self.is_unsafe_request(header.kind, header.epoch.number)
-            || (replaces_blocks && self.predates_accepted_loss(header.epoch.number))
+            || (replaces_blocks && self.is_fenced_off(header.epoch.number))
         {
             return envelope::reject(Rejection::Busy);
         }

@@ -6,8 +6,10 @@ use std::rc::Rc;
 use bytes::Bytes;
 use kelpie_env::sabotage::{Rule, garbled};
 use kelpie_env::{Instant, Rt, YieldBudget, race};
+use kelpie_epoch::View;
 use kelpie_inode::{Action, Meta, Op};
 use kelpie_log::{Deposed, Payload, Writer};
+use kelpie_peers::Peers;
 use kelpie_types::{Position, codec};
 
 use crate::Gateway;
@@ -37,6 +39,8 @@ pub(crate) struct Session {
     pub last_use: Cell<Instant>,
     /// The inherited write that was last fetched for a read had been promoted, so the next probably has too.
     pub were_promoted: Cell<bool>,
+    /// The last epoch in which the keepers have confirmed this writer for the holders' sake.
+    confirmed_in: Cell<u64>,
     pub sweeper: Sweeper,
     pub told: Told,
     pub readers: Readers,
@@ -67,6 +71,7 @@ impl Session {
             state: RefCell::new(state),
             memory_lines: MemoryLines::default(),
             were_promoted: Cell::new(false),
+            confirmed_in: Cell::new(0),
             sweeper: Sweeper::default(),
             told: Told::default(),
             readers: Readers::default(),
@@ -114,6 +119,21 @@ impl Session {
     pub async fn commit_commands(&self) -> Result<(), Deposed> {
         let position = self.state().last_command();
         self.writer.commit(position).await
+    }
+
+    /// The present epoch, once the keepers have confirmed this writer in it. Holders may be sent changes only in such
+    /// a one, since a restore of the other hosts may have undone committed records. If it is deposed, this never returns.
+    pub async fn confirmed_view(&self, peers: &Peers) -> Rc<View> {
+        loop {
+            let view = peers.view();
+            if self.confirmed_in.get() == view.number {
+                return view;
+            }
+            match self.writer.confirm().await {
+                Ok(()) => self.confirmed_in.update(|number| number.max(view.number)),
+                Err(Deposed) => std::future::pending().await,
+            }
+        }
     }
 
     pub async fn while_writer<T>(&self, future: impl Future<Output = T>) -> Result<T, Deposed> {

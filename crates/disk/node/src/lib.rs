@@ -138,7 +138,9 @@ impl Node {
             return Err(kelpie_membership::StartError::Unlabelled.into());
         }
         membership.start_anchor(keeper.was_accused).await?;
-        membership.set_keeper_incarnation(keeper.incarnation);
+        let incarnation = keeper.incarnation;
+        membership.set_keeper_incarnation(incarnation);
+        holder.post(move |there| there.holder.set_incarnation(incarnation));
         let (identity, views) = (membership.identity().clone(), membership.views());
         let peers = Peers::new(env.rt, identity.node, env.network, views, Members(membership.clone()));
         let permits = kelpie_log::Permits::default();

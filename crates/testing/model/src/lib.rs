@@ -11,6 +11,7 @@ pub mod epochs;
 pub mod fences;
 pub mod histories;
 pub mod last_frames;
+pub mod late_writers;
 pub mod log;
 pub mod merging;
 pub mod objects;

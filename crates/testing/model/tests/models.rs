@@ -70,6 +70,12 @@ fn fences_need_their_rules() {
 }
 
 #[test]
+fn a_writer_that_runs_through_a_restore_replaces_no_block() {
+    holds(kelpie_model::late_writers::SUITE);
+    needs_its_rules(kelpie_model::late_writers::SUITE);
+}
+
+#[test]
 fn revocations_hold_and_need_their_rules() {
     holds(kelpie_model::revocations::SUITE);
     needs_its_rules(kelpie_model::revocations::SUITE);

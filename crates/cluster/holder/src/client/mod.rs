@@ -19,8 +19,9 @@ use std::collections::BTreeMap;
 use std::rc::Rc;
 
 pub use check::{Fault, Inspection, Inspections};
-use futures::{StreamExt, stream};
-use kelpie_epoch::State;
+use futures::{FutureExt, StreamExt, stream};
+use kelpie_env::race;
+use kelpie_epoch::{State, View};
 use kelpie_peers::{Batcher, Batching, Peers};
 use kelpie_types::{NodeId, ObjectId, Position, codec};
 pub use last_copies::{Needs, StagedWrite};
@@ -76,7 +77,9 @@ impl Objects {
     }
 
     /// Tells the holders what they can free. Any that miss it find out by their own audits.
-    pub async fn free(&self, garbage: Vec<Garbage>) {
+    ///
+    /// `proved_in` is an epoch that this node had before the proof's last word from the keepers.
+    pub async fn free(&self, garbage: Vec<Garbage>, proved_in: &View) {
         let view = self.peers.view();
         let mut by_node: BTreeMap<NodeId, Vec<&Garbage>> = BTreeMap::new();
         for garbage in &garbage {
@@ -90,28 +93,43 @@ impl Objects {
             };
             nodes.into_iter().for_each(|node| by_node.entry(node).or_default().push(garbage));
         }
-        stream::iter(by_node).for_each_concurrent(NODES_AT_ONCE, |(node, it)| self.free_on(node, it)).await;
+        let free = |(node, garbage)| self.free_on(node, garbage, proved_in);
+        stream::iter(by_node).for_each_concurrent(NODES_AT_ONCE, free).await;
     }
 
     /// Has stand-ins drop the staged objects that the committed checkpoint at `as_of` has declared dead.
-    pub fn free_on_stand_ins(&self, dead: impl Iterator<Item = (NodeId, ObjectId)>, as_of: Position) {
+    pub fn free_on_stand_ins(
+        &self,
+        dead: impl Iterator<Item = (NodeId, ObjectId)>,
+        as_of: Position,
+        proved_in: &Rc<View>,
+    ) {
         let mut by_node: BTreeMap<NodeId, Vec<Garbage>> = BTreeMap::new();
         for (node, object) in dead {
             let whole = Garbage::Blocks { object, after: Position::ZERO, as_of, pins: Vec::new() };
             by_node.entry(node).or_default().push(whole);
         }
         for (node, garbage) in by_node {
-            let this = self.clone();
-            self.peers.rt().spawn(async move { this.free_on(node, garbage.iter().collect()).await });
+            let (this, proved_in) = (self.clone(), proved_in.clone());
+            self.peers
+                .rt()
+                .spawn(async move { this.free_on(node, garbage.iter().collect(), &proved_in).await });
         }
     }
 
-    async fn free_on(&self, node: NodeId, garbage: Vec<&Garbage>) {
-        for garbage in self.peers.batches(&garbage, |garbage| FREE_OVERHEAD + codec::size(garbage)) {
-            let free = Free(garbage.iter().copied().cloned().collect());
-            if self.peers.call(node, free).await.is_err() {
-                break;
+    async fn free_on(&self, node: NodeId, garbage: Vec<&Garbage>, proved_in: &View) {
+        // It may have been restored, to a time when all this was needed.
+        let mut views = self.peers.views();
+        let has_rebooted =
+            views.wait_for(|it| it.keeper_incarnation(node) != proved_in.keeper_incarnation(node));
+        let send = async {
+            for garbage in self.peers.batches(&garbage, |garbage| FREE_OVERHEAD + codec::size(garbage)) {
+                let free = Free(garbage.iter().copied().cloned().collect());
+                if self.peers.call(node, free).await.is_err() {
+                    break;
+                }
             }
-        }
+        };
+        race(has_rebooted.map(drop), send).await;
     }
 }

@@ -149,7 +149,14 @@ struct Round<'a> {
 
 impl Objects {
     /// Returns when every change is durable on three hosts, however long that takes.
-    pub async fn store(&self, changes: &[Rc<Change>], terms: &Terms<'_>) -> Result<(), StoreError> {
+    ///
+    /// `confirmed_view` gives the present epoch, once the keepers have confirmed the writer in it.
+    pub async fn store(
+        &self,
+        changes: &[Rc<Change>],
+        terms: &Terms<'_>,
+        confirmed_view: impl AsyncFn() -> Rc<View>,
+    ) -> Result<(), StoreError> {
         let (mut all, mut budget) = (Vec::with_capacity(changes.len()), YieldBudget::default());
         for change in changes {
             // A stand-in serves a block on the strength of the coverage that came with it.
@@ -167,7 +174,7 @@ impl Objects {
         let pace = Pace { pacer: Mutex::new(Pacer::new(self.peers.rt().clone(), PACE_STEP)), rate };
         let needed = if broken(Rule::CheckpointOnOneCopy) { 1 } else { COPIES };
         // Every answer so far was given in this epoch or later, and still counted in it.
-        let mut counted_in = self.peers.view();
+        let mut counted_in = confirmed_view().await;
         let mut detour = Detour::default();
         for node in self.peers.view().members.iter().map(|member| member.id) {
             if self.is_silent(node, terms) {
@@ -177,7 +184,7 @@ impl Objects {
             }
         }
         if terms.is_in_round {
-            self.store_with_others(&all, needed, &detour, terms).await;
+            self.store_with_others(&counted_in, &all, needed, &detour, terms).await;
         }
         let (mut full, mut patience, mut irregular) = (false, PATIENCE, false);
         let done = Cell::new(0);
@@ -187,7 +194,7 @@ impl Objects {
             (terms.on_progress)((done.get() as f64 / weight).min(1.0));
         };
         loop {
-            let view = self.peers.view();
+            let view = confirmed_view().await;
             if view.number != counted_in.number {
                 // A loss that this epoch doesn't show yet will make the other holders compare when one does.
                 for progress in &all {
@@ -237,9 +244,16 @@ impl Objects {
     }
 
     /// Notes the copies that shared messages have made, unless somebody begins to wait first.
-    async fn store_with_others(&self, all: &[Progress], needed: usize, detour: &Detour, terms: &Terms<'_>) {
-        let (view, mut outcomes) = (self.peers.view(), Vec::new());
-        for (node, batch) in assign(&view, all, needed, detour).await {
+    async fn store_with_others(
+        &self,
+        view: &View,
+        all: &[Progress],
+        needed: usize,
+        detour: &Detour,
+        terms: &Terms<'_>,
+    ) {
+        let mut outcomes = Vec::new();
+        for (node, batch) in assign(view, all, needed, detour).await {
             let gather = |it: &'_ Progress| self.gather(node, view.number, it.change.clone());
             outcomes.extend(batch.into_iter().map(|progress| (node, progress, gather(progress))));
         }

@@ -90,10 +90,11 @@ impl Session {
         let (has_chores, state) = (meta.has_chores(), meta.to_checkpoint());
         let written = state.len() + inode.iter().map(|change| change.weight()).sum::<usize>();
         gateway.checkpoint_bytes.update(|total| total + written as u64);
+        let view = gateway.peers.view();
         self.writer.checkpoint(through, garbled(Rule::GarbleDiskCheckpoints, state), has_chores).await?;
 
         let strays = spent.iter().flat_map(|spent| spent.stand_ins.iter().map(|&node| (node, spent.object)));
-        gateway.objects.free_on_stand_ins(strays, through);
+        gateway.objects.free_on_stand_ins(strays, through, &view);
         self.sweeper.add(&self.rt, suspects, retired);
         self.move_base(Base { meta, through }, steps, data).await;
         Ok(())
@@ -209,7 +210,8 @@ impl Session {
             urgency: &|| self.state().urgency(),
             on_progress: &|progress| self.change(|state| state.note_progress(progress)),
         };
-        if gateway.objects.store(&changes, &terms).await.is_ok() {
+        let confirmed_view = async || self.confirmed_view(&gateway.peers).await;
+        if gateway.objects.store(&changes, &terms, confirmed_view).await.is_ok() {
             self.change(DiskState::note_stored);
             return Some(folded);
         }
@@ -218,7 +220,7 @@ impl Session {
         }
         self.writer.give_receipt();
         if frees || has_replaced {
-            free_early(gateway, folded, steps, through).await;
+            free_early(self, gateway, folded, steps, through).await;
         }
         self.rt.sleep(4 * timeouts::WRITE_BACK_RETRY).await;
         None

@@ -1,9 +1,11 @@
 //! What a disk's writer owes the rest of the cluster, and when it may go home.
 
-use std::cell::Cell;
+use std::cell::{Cell, OnceCell};
+use std::rc::Rc;
 
 use kelpie_catalog::Listing;
 use kelpie_env::{Instant, race};
+use kelpie_epoch::View;
 use kelpie_holder::Garbage;
 use kelpie_inode::{Action, Meta, Op};
 use kelpie_log::Deposed;
@@ -19,8 +21,8 @@ use crate::{Gateway, Settle, timeouts};
 pub(crate) struct Told {
     /// The newest change to the disk's listing.
     listed: Cell<Position>,
-    /// The disk has its tombstone.
-    pub buried: Cell<bool>,
+    /// The epoch from before the catalog said that the disk has its tombstone.
+    pub buried_in: OnceCell<Rc<View>>,
 }
 
 fn listing_of(meta: &Meta) -> Listing {
@@ -57,8 +59,9 @@ impl Disk {
                 return;
             }
             if meta.is_dead() {
+                let view = self.gateway.peers.view();
                 if catalog.bury(self.id, meta.deleted_by(), rt.now() + PATIENCE).await.is_ok() {
-                    session.told.buried.set(true);
+                    session.told.buried_in.get_or_init(|| view);
                     session.signals.commanded.notify();
                     return;
                 }
@@ -93,10 +96,10 @@ impl Disk {
     }
 
     /// Frees the objects and the log of a disk that has its tombstone.
-    pub(crate) async fn clear_away(&self, session: &Session) {
+    pub(crate) async fn clear_away(&self, session: &Session, buried_in: &View) {
         self.gateway.logs.destroy(self.id.into()).await;
         if session.head().written {
-            self.gateway.objects.free(vec![Garbage::Disk(self.id)]).await;
+            self.gateway.objects.free(vec![Garbage::Disk(self.id)], buried_in).await;
         }
     }
 
@@ -131,8 +134,10 @@ impl Disk {
 impl Session {
     /// Waits until the catalog knows of the change at `position`, if there is one.
     pub(crate) async fn catalog_informed(&self, position: Option<Position>) -> Result<(), Deposed> {
-        let is_informed =
-            || position.is_none_or(|position| self.told.listed.get() >= position) || self.told.buried.get();
+        let is_informed = || {
+            position.is_none_or(|position| self.told.listed.get() >= position)
+                || self.told.buried_in.get().is_some()
+        };
         self.while_writer(self.signals.commanded.until(|| is_informed().then_some(()))).await
     }
 

@@ -56,7 +56,7 @@ impl Session {
             let is_due = || sweeper.has_backlog() && !self.base().meta.may_lack_holds();
             self.signals.checkpointed.until(|| is_due().then_some(())).await;
             sweeper.sweeping.set(true);
-            let sweep = Sweep { gateway, base: &|| self.base(), spared: None };
+            let sweep = Sweep { session: self, gateway, base: &|| self.base(), spared: None };
             sweep.free(sweeper.suspects.take(), &sweeper.retired.take()).await;
             sweeper.sweeping.set(false);
         }
@@ -65,6 +65,7 @@ impl Session {
 
 /// One round of freeing. It goes a piece at a time, so that its memory is bounded.
 struct Sweep<'a> {
+    session: &'a Session,
     gateway: &'a Gateway,
     /// The checkpoint to judge by. A later one may take its place meanwhile.
     base: &'a dyn Fn() -> Rc<Base>,
@@ -148,7 +149,8 @@ impl Sweep<'_> {
                 proofs = proofs.into_iter().filter_map(|proof| spared.narrow(proof)).collect();
             }
             proofs.iter().for_each(|proof| self.gateway.cache.inodes.remove(proof.object));
-            self.gateway.objects.free(proofs.into_iter().map(garbage).collect()).await;
+            let view = self.session.confirmed_view(&self.gateway.peers).await;
+            self.gateway.objects.free(proofs.into_iter().map(garbage).collect(), &view).await;
             return judged;
         }
         suspects.len()
@@ -157,14 +159,20 @@ impl Sweep<'_> {
 
 /// With no room for a checkpoint, frees the data that it would have. The records are committed, and
 /// any successor folds them the same way, so they are proof enough. What that fold needs stays.
-pub(crate) async fn free_early(gateway: &Gateway, folded: Folded, steps: &[Step], through: Position) {
+pub(crate) async fn free_early(
+    session: &Session,
+    gateway: &Gateway,
+    folded: Folded,
+    steps: &[Step],
+    through: Position,
+) {
     let Folded { meta, data, mut suspects, retired, .. } = folded;
     // Trims within an object that lives on are among the changes that found no room.
     let trimmed =
         data.iter().filter(|change| change.blocks.iter().any(|block| block.content == Content::Discarded));
     suspects.extend(trimmed.map(|change| Suspect::whole(change.object)));
     let base = Rc::new(Base { meta, through });
-    Sweep { gateway, base: &|| base.clone(), spared: Some(Spared::new(steps)) }
+    Sweep { session, gateway, base: &|| base.clone(), spared: Some(Spared::new(steps)) }
         .free(suspects, &retired)
         .await;
 }

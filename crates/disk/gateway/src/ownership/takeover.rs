@@ -147,8 +147,8 @@ impl Disk {
         let work = race(work, Box::pin(shortage.map(drop)));
         race(session.writer.deposed(), race(ending, work)).await;
         session.writer.close().await;
-        if session.told.buried.get() {
-            self.clear_away(&session).await;
+        if let Some(view) = session.told.buried_in.get() {
+            self.clear_away(&session, view).await;
         }
         if session.state().has_abandoned() {
             // At once, since only this node's takeover knows what can be left out.

@@ -92,7 +92,8 @@ impl Family for Paced<'_> {
             if (view.losses_accepted, view.id().era) != (self.view.losses_accepted, self.view.id().era) {
                 return;
             }
-            self.gateway.objects().free(some.iter().cloned().map(kelpie_gateway::garbage).collect()).await;
+            let garbage = some.iter().cloned().map(kelpie_gateway::garbage).collect();
+            self.gateway.objects().free(garbage, &self.view).await;
             self.pacer.pay(some.len() as u64, STEPS_PER_SECOND).await;
         }
     }

@@ -298,14 +298,15 @@ fn a_node_that_never_stopped_brings_nothing_back_and_a_second_restore_is_whole()
     });
 }
 
-// Known issue: bug 1728.
+/// Bug 1728.
 #[test]
-#[should_panic(expected = "data is lost or out of reach")]
 fn a_node_that_never_stopped_overwrites_no_restored_block() {
-    Cluster::simulate(0, Layout::of(7), async |cluster| {
-        restore_around_a_running_node(&cluster).await;
-        expect_whole(&cluster, OLDER).await;
-    });
+    for seed in 0..8 {
+        Cluster::simulate(seed, Layout::of(7), async |cluster| {
+            restore_around_a_running_node(&cluster).await;
+            expect_whole(&cluster, OLDER).await;
+        });
+    }
 }
 
 // Known issue: bug 3000.

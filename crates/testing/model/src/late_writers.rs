@@ -1,0 +1,144 @@
+//! A writer that runs on while the other hosts are restored: `holder/src/fence.rs`.
+//!
+//! It has committed records that the restore undoes, and sends a change that would replace a restored block. It may
+//! pause anywhere. The restore reboots the keepers, which then confirm nothing, and the holder.
+
+use stateright::{Model, Property};
+
+use crate::check::{Narrate, Report, Search, check};
+use crate::suite::Suite;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Rule {
+    /// A change names an epoch that the writer had before it was last confirmed.
+    ConfirmInEachEpoch,
+    /// A holder takes no change until an epoch lists its incarnation.
+    RefuseWhileUnlisted,
+    /// Nor then any that names an earlier epoch.
+    RefuseEarlierEpochs,
+}
+
+pub const SUITE: Suite<(), Rule> = Suite {
+    quick: &[()],
+    deep: &[],
+    needed: &[
+        (Rule::ConfirmInEachEpoch, ()),
+        (Rule::RefuseWhileUnlisted, ()),
+        (Rule::RefuseEarlierEpochs, ()),
+    ],
+    harmless: &[],
+    hunt: Search::BreadthFirst,
+    name: |()| "late writers",
+    explore,
+};
+
+const EPOCHS: u8 = 4;
+
+fn explore((): (), without: Option<Rule>, search: Search) -> Report {
+    check(LateWriters { without }, search)
+}
+
+struct LateWriters {
+    without: Option<Rule>,
+}
+
+#[derive(Clone, Copy, Default, PartialEq, Eq, Hash)]
+struct State {
+    newest_epoch: u8,
+    writer_s_epoch: u8,
+    confirmed_in: Option<u8>,
+    /// A bit for each epoch that some change on its way names.
+    in_flight: u8,
+    is_restored: bool,
+    has_rebooted: bool,
+    /// The first epoch that has the holder's present incarnation.
+    listed_in: Option<u8>,
+    is_stored_after_reboot: bool,
+    is_overwritten: bool,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum Action {
+    NextEpoch,
+    List,
+    Learn,
+    Confirm,
+    Send,
+    Arrive(u8),
+    /// Only the holder does, and nothing is undone.
+    Reboot,
+    Restore,
+}
+
+impl LateWriters {
+    /// `None` if the rule is kept, and forbids the step.
+    fn require(&self, rule: Rule, holds: bool) -> Option<()> {
+        (holds || self.without == Some(rule)).then_some(())
+    }
+}
+
+impl Model for LateWriters {
+    type State = State;
+    type Action = Action;
+
+    fn init_states(&self) -> Vec<State> {
+        vec![State { listed_in: Some(0), ..State::default() }]
+    }
+
+    fn actions(&self, state: &State, actions: &mut Vec<Action>) {
+        actions.extend([Action::Learn, Action::Send, Action::Reboot, Action::Restore]);
+        if state.newest_epoch < EPOCHS {
+            actions.push(Action::NextEpoch);
+            actions.extend(state.listed_in.is_none().then_some(Action::List));
+        }
+        actions.extend((!state.is_restored).then_some(Action::Confirm));
+        actions.extend((0..=EPOCHS).filter(|epoch| state.in_flight >> epoch & 1 == 1).map(Action::Arrive));
+    }
+
+    fn next_state(&self, before: &State, action: Action) -> Option<State> {
+        let mut state = *before;
+        match action {
+            Action::NextEpoch => state.newest_epoch += 1,
+            Action::List => {
+                state.newest_epoch += 1;
+                state.listed_in = Some(state.newest_epoch);
+            }
+            Action::Learn => state.writer_s_epoch = state.newest_epoch,
+            Action::Confirm => state.confirmed_in = Some(state.writer_s_epoch),
+            Action::Send => {
+                self.require(Rule::ConfirmInEachEpoch, state.confirmed_in == Some(state.writer_s_epoch))?;
+                state.in_flight |= 1 << state.writer_s_epoch;
+            }
+            Action::Arrive(epoch) => {
+                match state.listed_in {
+                    None => self.require(Rule::RefuseWhileUnlisted, false)?,
+                    Some(listed_in) => self.require(Rule::RefuseEarlierEpochs, epoch >= listed_in)?,
+                }
+                state.is_overwritten |= state.is_restored;
+                state.is_stored_after_reboot |= state.has_rebooted;
+            }
+            Action::Reboot => (state.has_rebooted, state.listed_in) = (true, None),
+            Action::Restore => (state.is_restored, state.listed_in) = (true, None),
+        }
+        Some(state)
+    }
+
+    fn properties(&self) -> Vec<Property<Self>> {
+        vec![
+            Property::always("no restored block is replaced", |_, state: &State| !state.is_overwritten),
+            Property::sometimes("a rebooted holder takes write-back", |_, state: &State| {
+                state.is_stored_after_reboot
+            }),
+        ]
+    }
+}
+
+impl Narrate for LateWriters {
+    fn setting(&self, _: &State) -> String {
+        "a writer has committed records to write back".into()
+    }
+
+    fn step(&self, _: &State, action: &Action) -> String {
+        format!("{action:?}")
+    }
+}
