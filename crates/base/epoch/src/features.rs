@@ -15,6 +15,8 @@ pub enum Feature {
     RuleOfATenth,
     /// The call that declares a vhost-user guest's machine. What that keeps, beside a socket, 0.3.0 ignores.
     Machines,
+    /// The calls that carry a staged write or a long read in one buffer.
+    BlockRuns,
     /// Retiring a secret together with every token and URL, and the URLs that say under which secret they were made.
     LeakedSecrets,
     /// Asking the voters before a token is used, and suspending tokens.
@@ -27,6 +29,7 @@ impl Feature {
         match self {
             Self::RuleOfATenth => 12,
             Self::Machines => 12,
+            Self::BlockRuns => 12,
             Self::LeakedSecrets | Self::FreshTokens => 12,
         }
     }

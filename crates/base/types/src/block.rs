@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
+use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::{BlockMask, Coverage, ObjectId, Origin, Position};
 
@@ -19,7 +19,8 @@ pub fn crc32c(bytes: &[u8]) -> u32 {
 /// What a staged write's pointer keeps of each block, to know it from another write's at the same position.
 /// A CRC won't do: all versions of a block that ends with its own, as a filesystem's may, have the same.
 pub fn fingerprint(block: &[u8]) -> u32 {
-    xxh3_64(block) as u32
+    // The same XXH3 as elsewhere, from a library that finds out at run time whether the CPU has AVX2.
+    twox_hash::XxHash3_64::oneshot(block) as u32
 }
 
 /// One block's bytes, with the checksum that its gateway gave it.
@@ -40,7 +41,7 @@ impl BlockData {
         self.bytes.len() == BLOCK_SIZE && self.checksum == Self::checksum_of(object, index, &self.bytes)
     }
 
-    fn checksum_of(object: ObjectId, index: u16, bytes: &[u8]) -> u32 {
+    pub fn checksum_of(object: ObjectId, index: u16, bytes: &[u8]) -> u32 {
         crc32c(bytes) ^ address_hash(object, index)
     }
 }
@@ -96,6 +97,21 @@ pub struct Change {
 }
 
 impl Change {
+    /// All of an object that is written only once, at its birth, from index `first` on.
+    pub fn born_with(object: ObjectId, first: u16, blocks: impl Iterator<Item = BlockData>) -> Self {
+        let block = |(data, index)| Block {
+            index,
+            position: object.birth,
+            floor: Position::ZERO,
+            content: Content::Data(data),
+        };
+        Self {
+            object,
+            coverage: Coverage::up_to(object.birth),
+            blocks: blocks.zip(first..).map(block).collect(),
+        }
+    }
+
     /// Roughly what it costs to send or hold.
     pub fn weight(&self) -> usize {
         let data = self.blocks.iter().filter(|block| matches!(block.content, Content::Data(_))).count();
@@ -121,7 +137,18 @@ pub struct Promoted {
 
 #[cfg(test)]
 mod tests {
+    use xxhash_rust::xxh3::xxh3_64;
+
     use super::*;
+
+    #[test]
+    fn a_fingerprint_is_the_xxh3_that_released_logs_have() {
+        let bytes: Vec<u8> = (0..2 * BLOCK_SIZE).map(|at| (at * at / 7) as u8).collect();
+        for length in (0..300).chain([1024, 1025, BLOCK_SIZE, 2 * BLOCK_SIZE - 1]) {
+            let bytes = &bytes[1..][..length];
+            assert_eq!(fingerprint(bytes), xxh3_64(bytes) as u32);
+        }
+    }
     use crate::{Branch, Slot};
 
     #[test]

@@ -7,6 +7,7 @@ mod era;
 mod ids;
 mod mask;
 mod recent;
+mod run;
 
 pub use block::{
     BLOCK_SIZE, BLOCKS_PER_OBJECT, Block, BlockData, Change, Content, OBJECT_SIZE, Pin, Promoted, crc32c,
@@ -19,6 +20,7 @@ pub use ids::{
 };
 pub use mask::{BlockMask, MASK_WORDS};
 pub use recent::{Novelty, Recent};
+pub use run::{BlockRun, BlockRuns};
 
 /// A hash map with a fixed hasher, so that iteration order repeats when a simulation is replayed.
 pub type Map<K, V> = rustc_hash::FxHashMap<K, V>;

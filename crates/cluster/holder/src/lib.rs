@@ -25,13 +25,14 @@ pub use client::{
     Stagings, StoreError, Terms, Unsure, Urgency,
 };
 use kelpie_drives::Drives;
-use kelpie_env::{Folder, Instant, Pacer, Signal};
+use kelpie_env::{Folder, Instant, Pacer, Role, Signal};
 use kelpie_epoch::Usage;
-use kelpie_peers::Peers;
+use kelpie_peers::{Peers, Sibling};
 pub use kelpie_store::Space;
 use kelpie_types::{DiskId, Incarnation, ObjectId, Partition, Position};
 pub use lost_writes::LeftBehind;
 pub use messages::{Garbage, Reading};
+use messages::{Read, ReadRuns, StageRuns};
 use recovery::{Cause, Pass};
 pub use scrub::ScrubReport;
 use serde::{Deserialize, Serialize};
@@ -176,6 +177,8 @@ impl Holder {
         peers.serve_once_ready(&holder, is_ready, Self::reconcile);
         peers.serve_once_ready(&holder, is_ready, Self::dispute);
         peers.serve_once_ready(&holder, is_ready, Self::read);
+        peers.serve_once_ready(&holder, is_ready, Self::read_runs);
+        peers.serve_once_ready(&holder, is_ready, Self::stage_runs);
         peers.serve_once_ready(&holder, is_ready, Self::merge);
         peers.serve_once_ready(&holder, is_ready, Self::stage);
         peers.serve_once_ready(&holder, is_ready, Self::probe_store);
@@ -197,6 +200,15 @@ impl Holder {
     /// It takes write-back only once an epoch lists this, which is its node's keeper's.
     pub fn set_incarnation(&self, incarnation: Incarnation) {
         self.fence.set_incarnation(incarnation);
+    }
+
+    /// What the node's other threads need to call it. Their reads and staged writes are never copied.
+    pub fn introduce(&self) -> Sibling {
+        self.peers
+            .introduce(Role::Holder)
+            .unencoded::<Read>()
+            .unencoded::<ReadRuns>()
+            .unencoded::<StageRuns>()
     }
 
     /// See [`Drives::put_in_service`].

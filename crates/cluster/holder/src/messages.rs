@@ -9,7 +9,8 @@ use kelpie_env::sabotage::{Rule, broken};
 use kelpie_peers::{Call, Handling, Kind};
 use kelpie_store::{CopyDamage, CopyInfo, Evidence, ReadError, Space};
 use kelpie_types::{
-    Block, BlockData, BlockMask, Change, Coverage, DiskId, NodeId, ObjectId, Partition, Pin, Position, Slot,
+    BLOCKS_PER_OBJECT, Block, BlockData, BlockMask, BlockRun, BlockRuns, Change, Coverage, DiskId, NodeId,
+    ObjectId, Partition, Pin, Position, Slot,
 };
 use serde::{Deserialize, Serialize};
 
@@ -68,6 +69,23 @@ impl Call for Read {
     }
 }
 
+/// One long read, whose blocks come in few buffers. It needs [`Feature::BlockRuns`](kelpie_epoch::Feature::BlockRuns).
+#[derive(Serialize, Deserialize)]
+pub(crate) struct ReadRuns(pub Wanted);
+
+impl Call for ReadRuns {
+    const KIND: Kind = Kind::ReadRuns;
+    type Reply = Result<BlockRuns, ReadError>;
+
+    fn lane(&self) -> Lane {
+        Lane::for_holder(self.reply_bytes())
+    }
+
+    fn reply_bytes(&self) -> usize {
+        self.0.blocks.len() * kelpie_types::BLOCK_SIZE
+    }
+}
+
 /// Write-back.
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Merge {
@@ -100,6 +118,44 @@ impl Call for Stage {
 
     fn lane(&self) -> Lane {
         self.lane
+    }
+}
+
+/// [`Stage`], with each object in one buffer. It needs [`Feature::BlockRuns`](kelpie_epoch::Feature::BlockRuns).
+#[derive(Serialize, Deserialize)]
+pub(crate) struct StageRuns {
+    pub epoch: u64,
+    pub lane: Lane,
+    pub objects: Vec<StagedRun>,
+}
+
+impl Call for StageRuns {
+    const KIND: Kind = Kind::StageRuns;
+    type Reply = Result<(), NotStored>;
+
+    fn lane(&self) -> Lane {
+        self.lane
+    }
+
+    fn is_well_formed(&self) -> bool {
+        self.objects.iter().all(|StagedRun { first, blocks, .. }| {
+            blocks.is_well_formed() && usize::from(*first) + blocks.checksums.len() <= BLOCKS_PER_OBJECT
+        })
+    }
+}
+
+/// All of a staged object.
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) struct StagedRun {
+    pub object: ObjectId,
+    /// The index of its first block.
+    pub first: u16,
+    pub blocks: BlockRun,
+}
+
+impl From<StagedRun> for Change {
+    fn from(StagedRun { object, first, blocks }: StagedRun) -> Self {
+        Self::born_with(object, first, blocks.into_blocks())
     }
 }
 

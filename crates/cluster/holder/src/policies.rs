@@ -32,4 +32,4 @@ policy!(Compare, Fetch, Offer, Reconcile => REPAIR);
 policy!(Verify => CHECK);
 // A holder that is late with `Unchanged` is passed over for the next.
 policy!(Doubt, Unchanged => HINT);
-policy!(Stage => Once(Duration::from_secs(4)));
+policy!(Stage, StageRuns => Once(Duration::from_secs(4)));

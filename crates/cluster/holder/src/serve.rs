@@ -7,12 +7,12 @@ use std::time::Duration;
 use kelpie_drives::Presence;
 use kelpie_env::{Instant, yield_now};
 use kelpie_peers::{Call, ProbeStore};
-use kelpie_store::{CopyDamage, Space, WriteError};
+use kelpie_store::{CopyDamage, ReadError, Space, WriteError};
 use kelpie_types::{BlockMask, COPIES, Coverage, DiskId, NodeId, ObjectId, Position, Slot};
 
 use crate::messages::{
     Doubt, FindDamage, Free, Garbage, Inspect, Inspected, ListPieces, ListSlot, Merge, Missed, NotStored,
-    Outrun, Read, Stage, Unchanged, Unwritten,
+    Outrun, Read, ReadRuns, Stage, StageRuns, Unchanged, Unwritten, Wanted,
 };
 use crate::recovery::Cause;
 use crate::{Holder, STAGING_NODES};
@@ -36,12 +36,32 @@ impl Holder {
     }
 
     pub(crate) async fn read(self: Rc<Self>, _: NodeId, Read(reads): Read) -> <Read as Call>::Reply {
+        if let Err(refusal) = self.admit_reads(&reads).await {
+            return vec![Err(refusal); reads.len()];
+        }
+        let reads = reads.iter().map(|read| self.store.read(read.object, read.version, &read.blocks));
+        futures::future::join_all(reads).await
+    }
+
+    pub(crate) async fn read_runs(
+        self: Rc<Self>,
+        _: NodeId,
+        ReadRuns(read): ReadRuns,
+    ) -> <ReadRuns as Call>::Reply {
+        self.admit_reads(std::slice::from_ref(&read)).await?;
+        self.store.read_runs(read.object, read.version, &read.blocks).await
+    }
+
+    async fn admit_reads(&self, reads: &[Wanted]) -> Result<(), ReadError> {
+        // Nothing has turned this node's own calls away, since they come unencoded.
+        if !self.store.is_in_service() {
+            return Err(ReadError::Unknown);
+        }
         if reads.iter().any(|read| !read.object.slot.is_inode()) {
             self.last_guest.set(self.peers.rt().now());
         }
         self.fence.until_earlier_have_ended(self.peers.view().losses_accepted).await;
-        let reads = reads.iter().map(|read| self.store.read(read.object, read.version, &read.blocks));
-        futures::future::join_all(reads).await
+        Ok(())
     }
 
     pub(crate) async fn merge(self: Rc<Self>, _: NodeId, merge: Merge) -> Result<(), NotStored> {
@@ -56,6 +76,15 @@ impl Holder {
     pub(crate) async fn stage(self: Rc<Self>, _: NodeId, stage: Stage) -> Result<(), NotStored> {
         let merge = Merge { epoch: stage.epoch, changes: stage.changes, space: Space::Normal };
         self.store_changes(merge, STAGING_NODES).await
+    }
+
+    pub(crate) async fn stage_runs(self: Rc<Self>, from: NodeId, stage: StageRuns) -> Result<(), NotStored> {
+        // As for reads.
+        if !self.store.is_in_service() {
+            return Err(NotStored::TryAgain);
+        }
+        let changes = stage.objects.into_iter().map(|object| Rc::new(object.into())).collect();
+        self.stage(from, Stage { epoch: stage.epoch, lane: stage.lane, changes }).await
     }
 
     pub(crate) async fn probe_store(self: Rc<Self>, _: NodeId, probe: ProbeStore) -> bool {

@@ -45,6 +45,8 @@ pub enum Kind {
     Resend = 38,
     Inspect = 39,
     Stage = 40,
+    StageRuns = 91,
+    ReadRuns = 92,
     Unwritten = 41,
     ProbeStore = 44,
     Outrun = 45,
@@ -99,6 +101,18 @@ pub enum Kind {
     HasGrown = 199,
     ChangeSocketsByTicket = 203,
     JudgeCopies = 183,
+}
+
+impl Kind {
+    /// The kind that it is counted and timed as. A newer layout of a call goes on under the first one's name.
+    pub(crate) const fn family(self) -> Self {
+        match self {
+            Self::AskWithEnd => Self::Ask,
+            Self::StageRuns => Self::Stage,
+            Self::ReadRuns => Self::Read,
+            other => other,
+        }
+    }
 }
 
 /// How the answering node treats a kind of call.

@@ -59,7 +59,10 @@ impl Add for Sent {
     fn add(mut self, other: Self) -> Self {
         self.bytes += other.bytes;
         self.relayed_calls += other.relayed_calls;
-        other.calls.into_iter().for_each(|(kind, count)| *self.calls.entry(kind).or_default() += count);
+        other
+            .calls
+            .into_iter()
+            .for_each(|(kind, count)| *self.calls.entry(kind.family()).or_default() += count);
         self
     }
 }
@@ -88,8 +91,6 @@ impl Peers {
     }
 
     pub(crate) fn count_call(&self, kind: Kind) {
-        // One question, whose count goes on under the same name after an upgrade.
-        let kind = if kind == Kind::AskWithEnd { Kind::Ask } else { kind };
         *self.0.traffic.sent.borrow_mut().calls.entry(kind).or_default() += 1;
     }
 

@@ -11,7 +11,8 @@ use kelpie_node_api::{IoError, Refusal};
 use kelpie_types::{BLOCK_SIZE, DiskId, ObjectId};
 
 use crate::commands::readers::Lease;
-use crate::io::image::{Gathered, Mapped};
+use crate::io::gathered::Gathered;
+use crate::io::image::Mapped;
 use crate::io::tail_snapshot::{ReadSnapshot, SnapshotReply, Wanted};
 use crate::{Gateway, Settle, timeouts};
 

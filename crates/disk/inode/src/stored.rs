@@ -1,24 +1,11 @@
 //! A page or a directory as an object: its length, then its encoding, padded to whole blocks.
 
 use bytes::Bytes;
-use kelpie_types::{
-    BLOCK_SIZE, BLOCKS_PER_OBJECT, Block, BlockData, Change, Content, Coverage, ObjectId, Position, codec,
-};
+use kelpie_types::{BLOCK_SIZE, BLOCKS_PER_OBJECT, BlockData, Change, ObjectId, codec};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
 const LENGTH_BYTES: usize = size_of::<u32>();
-
-/// All of an object that is written only once, at its birth: whole blocks, from index `first` on.
-pub fn born_with(object: ObjectId, first: u16, bytes: &Bytes) -> Change {
-    let blocks = bytes.chunks(BLOCK_SIZE).zip(first..).map(|(chunk, index)| Block {
-        index,
-        position: object.birth,
-        floor: Position::ZERO,
-        content: Content::Data(BlockData::new(object, index, bytes.slice_ref(chunk))),
-    });
-    Change { object, coverage: Coverage::up_to(object.birth), blocks: blocks.collect() }
-}
 
 /// Two writers that make the same id make the same bytes, since both follow from the log alone.
 pub(crate) fn change(object: ObjectId, value: &impl Serialize) -> Change {
@@ -26,7 +13,9 @@ pub(crate) fn change(object: ObjectId, value: &impl Serialize) -> Change {
     let mut bytes = (encoded.len() as u32).to_le_bytes().to_vec();
     bytes.extend_from_slice(&encoded);
     bytes.resize(bytes.len().next_multiple_of(BLOCK_SIZE), 0);
-    born_with(object, 0, &Bytes::from(bytes))
+    let bytes = Bytes::from(bytes);
+    let block = |(chunk, index)| BlockData::new(object, index, bytes.slice_ref(chunk));
+    Change::born_with(object, 0, bytes.chunks(BLOCK_SIZE).zip(0..).map(block))
 }
 
 /// How many blocks there are, going by the first.

@@ -30,6 +30,8 @@ const SLICES_MAX: usize = 1024;
 const BYTES_PER_TURN: usize = 1 << 20;
 /// One burst shouldn't make a connection costly for as long as it lives.
 const IDLE_PARTS_MAX: usize = 128;
+/// A part this long that shares its buffer with nothing is a holder's whole reply, and keeps little more alive.
+const WHOLE_REPLY_SIZE_MIN: usize = 128 << 10;
 static PADDING: [u8; 64 << 10] = [0; _];
 
 enum Part {
@@ -322,7 +324,9 @@ impl Outbox {
     /// For when what is queued has to wait.
     pub fn detach(&mut self) {
         for part in self.parts.range_mut(self.detached..) {
-            if let Part::Data(data) = part {
+            if let Part::Data(data) = part
+                && !(data.len() >= WHOLE_REPLY_SIZE_MIN && data.is_unique())
+            {
                 *data = Bytes::copy_from_slice(data);
             }
         }

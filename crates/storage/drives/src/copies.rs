@@ -9,7 +9,7 @@ use kelpie_store::{
     CopyDamage, CopyInfo, Evidence, Export, OnDamage, ReadError, Redundant, Store, Usage, Verified,
     VerifyCursor,
 };
-use kelpie_types::{Block, BlockData, BlockMask, Coverage, ObjectId, Partition, Pin, Position};
+use kelpie_types::{Block, BlockData, BlockMask, BlockRuns, Coverage, ObjectId, Partition, Pin, Position};
 use serde::{Deserialize, Serialize};
 
 use crate::Drives;
@@ -36,16 +36,25 @@ impl Presence {
 }
 
 impl Drives {
-    /// Any copy that serves the version will do, so this seldom looks beyond the preferred drive.
     pub async fn read(
         &self,
         object: ObjectId,
         version: Position,
         blocks: &BlockMask,
     ) -> Result<Vec<BlockData>, ReadError> {
+        self.read_runs(object, version, blocks).await.map(BlockRuns::into_blocks)
+    }
+
+    /// Any copy that serves the version will do, so this seldom looks beyond the preferred drive.
+    pub async fn read_runs(
+        &self,
+        object: ObjectId,
+        version: Position,
+        blocks: &BlockMask,
+    ) -> Result<BlockRuns, ReadError> {
         let mut refusal = ReadError::Unknown;
         for volume in self.order(object) {
-            match volume.attempt(volume.store.read(object, version, blocks)).await {
+            match volume.attempt(volume.store.read_runs(object, version, blocks)).await {
                 None | Some(Err(ReadError::Unknown)) => {}
                 // After a salvage, even a block that is gone from one copy may be in another.
                 Some(Err(error)) if refusal != ReadError::Gone => refusal = error,

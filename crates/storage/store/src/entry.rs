@@ -7,7 +7,7 @@
 use std::ops::Range;
 
 use bytes::Bytes;
-use kelpie_types::{BlockData, ObjectId, Position};
+use kelpie_types::{BLOCK_SIZE, BlockData, ObjectId, Position};
 
 use crate::pages::PAGES_MAX;
 use crate::varint;
@@ -80,10 +80,15 @@ impl Entry {
         Self { floor: self.position, ..self.emptied(Kind::Discarded) }
     }
 
+    pub fn is_in(&self, object: ObjectId, page: &[u8]) -> bool {
+        page.len() == BLOCK_SIZE
+            && BlockData::checksum_of(object, self.index, page) == self.checksum
+            && local_checksum(page) == self.local_checksum
+    }
+
     /// The block, if `page` holds it.
     pub fn verified(&self, object: ObjectId, page: &Bytes) -> Option<BlockData> {
-        let data = BlockData { bytes: page.clone(), checksum: self.checksum };
-        (data.is_intact(object, self.index) && local_checksum(page) == self.local_checksum).then_some(data)
+        self.is_in(object, page).then(|| BlockData { bytes: page.clone(), checksum: self.checksum })
     }
 }
 

@@ -3,12 +3,12 @@
 
 use std::time::Duration;
 
-use bytes::Bytes;
-use kelpie_types::{Block, BlockMask, Content, ObjectId};
+use kelpie_types::{BLOCK_SIZE, Block, BlockMask, BlockRun, BlockRuns, Content, ObjectId};
+use smallvec::SmallVec;
 
 use crate::breath::Breath;
 use crate::entry::{Entry, Kind};
-use crate::pages::Via;
+use crate::pages::{Fetched, Via};
 use crate::shared::Amendment;
 use crate::{ReadError, Store, map};
 
@@ -17,36 +17,55 @@ const RECORDING_WAIT: Duration = Duration::from_millis(100);
 /// Roughly what it takes to check one block.
 const BLOCK_NANOSECONDS: usize = 400;
 
-/// For each of the first few blocks of a read, perhaps a page that it was likely to be in, and what that held.
-pub type Prefetched = Vec<Option<(u64, Bytes)>>;
-
 impl Store {
     /// Nothing keeps these pages from being reused meanwhile: the checksums decide whether they are of use.
-    pub(crate) async fn prefetch(&self, object: ObjectId, blocks: &BlockMask) -> Prefetched {
+    pub(crate) async fn prefetch(&self, object: ObjectId, blocks: &BlockMask) -> Fetched {
         let indices: Vec<u16> = blocks.iter().collect();
         let guesses =
             self.shared.index.borrow().root(object).map(|root| root.guess(&indices)).unwrap_or_default();
-        let pages: Vec<u64> = guesses.iter().flatten().copied().collect();
-        let mut contents = self.shared.data.read(&pages, Via::PageCache).await.into_iter();
-        guesses.into_iter().map(|guess| guess.and_then(|page| Some((page, contents.next()?)))).collect()
+        let pages: Vec<u64> = guesses.into_iter().flatten().collect();
+        self.shared.data.fetch(&pages, Via::PageCache).await
+    }
+
+    /// The blocks of entries that are kept from reuse by the caller, unless there is any doubt of one.
+    pub(crate) async fn sound_runs(
+        &self,
+        object: ObjectId,
+        entries: &[Entry],
+        prefetched: &Fetched,
+    ) -> Option<BlockRuns> {
+        if entries.iter().any(|entry| entry.kind != Kind::Data) {
+            return None;
+        }
+        let lacking: SmallVec<[u64; 2]> =
+            entries.iter().map(|entry| entry.page).filter(|&page| !prefetched.has(page)).collect();
+        let fetched = self.shared.data.fetch(&lacking, Via::PageCache).await;
+        let (mut runs, mut breath) = (BlockRuns::default(), Breath::default());
+        for mut neighbours in entries.chunk_by(|one, next| one.page + 1 == next.page) {
+            while let Some(first) = neighbours.first() {
+                let look = |source: &Fetched| source.starting_at(first.page, neighbours.len());
+                let bytes = look(&fetched).or_else(|| look(prefetched)).expect("one of them has each page");
+                let own;
+                (own, neighbours) = neighbours.split_at(bytes.len() / BLOCK_SIZE);
+                if !own.iter().zip(bytes.chunks(BLOCK_SIZE)).all(|(entry, page)| entry.is_in(object, page)) {
+                    return None;
+                }
+                runs.0.push(BlockRun { checksums: own.iter().map(|entry| entry.checksum).collect(), bytes });
+                breath.spend(BLOCK_NANOSECONDS * own.len()).await;
+            }
+        }
+        Some(runs)
     }
 
     /// Reads the blocks of entries that are current, or kept from reuse by the caller. Bad ones are marked.
     /// `None` means that one has been overwritten since it was looked up.
-    pub(crate) async fn blocks(
-        &self,
-        object: ObjectId,
-        entries: &[Entry],
-        prefetched: Prefetched,
-    ) -> Option<Vec<Block>> {
+    pub(crate) async fn blocks(&self, object: ObjectId, entries: &[Entry], via: Via) -> Option<Vec<Block>> {
         // Only the drive can clear a block, and the page cache may still have the bad read that marked it.
-        let has_suspect = entries.iter().any(|entry| entry.kind == Kind::Suspect);
-        let (prefetched, via) =
-            if has_suspect { (Prefetched::new(), Via::Drive) } else { (prefetched, Via::PageCache) };
-        let (mut blocks, mut news) = self.read_pages(object, entries, prefetched, via).await;
+        let via = if entries.iter().any(|entry| entry.kind == Kind::Suspect) { Via::Drive } else { via };
+        let (mut blocks, mut news) = self.read_pages(object, entries, via).await;
         if !news.is_empty() && via == Via::PageCache {
             // The bad read may be an old one that the cache has kept.
-            (blocks, news) = Box::pin(self.read_pages(object, entries, Prefetched::new(), Via::Drive)).await;
+            (blocks, news) = Box::pin(self.read_pages(object, entries, Via::Drive)).await;
         }
         if news.is_empty() {
             return Some(blocks);
@@ -65,29 +84,18 @@ impl Store {
         &self,
         object: ObjectId,
         entries: &[Entry],
-        prefetched: Prefetched,
         via: Via,
     ) -> (Vec<Block>, Vec<Entry>) {
         let (reading, mut breath) = (self.shared.gauge.reading(), Breath::default());
-        let mut found = Vec::with_capacity(prefetched.len());
-        for (entry, guess) in entries.iter().zip(prefetched) {
-            let is_right = |(page, _): &(u64, Bytes)| entry.kind.has_page() && *page == entry.page;
-            found.push(guess.filter(is_right).and_then(|(_, bytes)| entry.verified(object, &bytes)));
-            breath.spend(BLOCK_NANOSECONDS).await;
-        }
-        let is_missing = |&(at, entry): &(usize, &Entry)| {
-            entry.kind.has_page() && found.get(at).is_none_or(Option::is_none)
-        };
         let pages: Vec<u64> =
-            entries.iter().enumerate().filter(is_missing).map(|(_, entry)| entry.page).collect();
-        let (mut found, mut contents) =
-            (found.into_iter(), self.shared.data.read(&pages, via).await.into_iter());
+            entries.iter().filter(|entry| entry.kind.has_page()).map(|entry| entry.page).collect();
+        let mut contents = self.shared.data.read(&pages, via).await.into_iter();
         drop(reading);
 
         let (mut blocks, mut news) = (Vec::with_capacity(entries.len()), Vec::new());
         for &entry @ Entry { index, position, floor, .. } in entries {
-            let mut data = found.next().flatten();
-            if data.is_none() && entry.kind.has_page() {
+            let mut data = None;
+            if entry.kind.has_page() {
                 data = entry.verified(object, &contents.next().expect("one for each page"));
                 breath.spend(BLOCK_NANOSECONDS).await;
             }

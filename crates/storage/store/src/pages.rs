@@ -11,6 +11,7 @@ use kelpie_env::sabotage::StoreSync;
 use kelpie_env::{File, FileError, Folder, Local, Rt, Witness};
 use kelpie_types::BLOCK_SIZE;
 use serde::{Deserialize, Serialize};
+use smallvec::SmallVec;
 
 use crate::breath::Breath;
 
@@ -95,6 +96,27 @@ impl Via {
     }
 }
 
+/// Runs of pages, in order, and what each held.
+#[derive(Default)]
+pub struct Fetched(SmallVec<[(Run, Bytes); 1]>);
+
+impl Fetched {
+    fn run_with(&self, page: u64) -> Option<&(Run, Bytes)> {
+        self.0.get(self.0.partition_point(|(run, _)| run.end() <= page)).filter(|(run, _)| run.start <= page)
+    }
+
+    pub fn has(&self, page: u64) -> bool {
+        self.run_with(page).is_some()
+    }
+
+    /// As many of `count` pages from `page` on as lie in its buffer.
+    pub fn starting_at(&self, page: u64, count: usize) -> Option<Bytes> {
+        let (run, bytes) = self.run_with(page)?;
+        let offset = ((page - run.start) * PAGE) as usize;
+        Some(bytes.slice(offset..bytes.len().min(offset + count * BLOCK_SIZE)))
+    }
+}
+
 pub struct Pages {
     rt: Rt,
     folder: Rc<dyn Folder>,
@@ -127,15 +149,24 @@ impl Pages {
     /// The given pages, in the given order, in few reads. One that is missing or unreadable comes back
     /// as zeros, for its checksum to reject.
     pub async fn read(&self, pages: &[u64], via: Via) -> Vec<Bytes> {
+        let fetched = self.fetch(pages, via).await;
+        pages.iter().map(|&page| fetched.starting_at(page, 1).expect("it was asked for")).collect()
+    }
+
+    /// The same, in the buffers that they were read into.
+    pub async fn fetch(&self, pages: &[u64], via: Via) -> Fetched {
         match *pages {
-            [] => Vec::new(),
-            [page] => vec![self.read_run(Run { start: page, length: 1 }, via).await],
+            [] => Fetched::default(),
+            [start] => {
+                let run = Run { start, length: 1 };
+                Fetched([(run, self.read_run(run, via).await)].into())
+            }
             // Boxed, so that the usual read's future doesn't carry it.
-            _ => Box::pin(self.read_several(pages, via)).await,
+            _ => Box::pin(self.fetch_several(pages, via)).await,
         }
     }
 
-    async fn read_several(&self, pages: &[u64], via: Via) -> Vec<Bytes> {
+    async fn fetch_several(&self, pages: &[u64], via: Via) -> Fetched {
         let mut sorted = pages.to_vec();
         sorted.sort_unstable();
         let mut runs: Vec<Run> = Vec::new();
@@ -151,14 +182,8 @@ impl Pages {
                 _ => runs.push(Run { start: page, length: 1 }),
             }
         }
-        let reads = stream::iter(&runs).map(|&run| self.read_run(run, via));
-        let contents: Vec<Bytes> = reads.buffered(IN_FLIGHT_MAX).collect().await;
-        let slice = |&page: &u64| {
-            let at = runs.partition_point(|run| run.end() <= page);
-            let offset = ((page - runs[at].start) * PAGE) as usize;
-            contents[at].slice(offset..offset + BLOCK_SIZE)
-        };
-        pages.iter().map(slice).collect()
+        let reads = stream::iter(runs).map(async |run| (run, self.read_run(run, via).await));
+        Fetched(reads.buffered(IN_FLIGHT_MAX).collect().await)
     }
 
     /// What a page really holds, for one that [`read`](Self::read) got nothing good from.

@@ -3,15 +3,16 @@
 use futures::future::join;
 use kelpie_env::sabotage::{Rule, broken};
 use kelpie_types::{
-    BLOCK_SIZE, BLOCKS_PER_OBJECT, Block, BlockData, BlockMask, Content, Coverage, ObjectId, Pin, Position,
+    BLOCK_SIZE, BLOCKS_PER_OBJECT, Block, BlockData, BlockMask, BlockRuns, Content, Coverage, ObjectId, Pin,
+    Position,
 };
+use smallvec::SmallVec;
 
 use crate::breath::Breath;
 use crate::entry::{Entry, Kind};
-use crate::fetch::Prefetched;
 use crate::load::Loader;
 use crate::map::{self, Map, Wanted};
-use crate::pages::MIB;
+use crate::pages::{Fetched, MIB, Via};
 use crate::walk::Part;
 use crate::{CopyInfo, Export, ReadError, Store, rules};
 
@@ -33,6 +34,16 @@ impl Store {
         version: Position,
         blocks: &BlockMask,
     ) -> Result<Vec<BlockData>, ReadError> {
+        self.read_runs(object, version, blocks).await.map(BlockRuns::into_blocks)
+    }
+
+    /// The same, with neighbours on the drive in one buffer.
+    pub async fn read_runs(
+        &self,
+        object: ObjectId,
+        version: Position,
+        blocks: &BlockMask,
+    ) -> Result<BlockRuns, ReadError> {
         let _turn = match blocks.len() {
             ..=SHORT_READ_MAX => None,
             count => Some(self.shared.long_reads.acquire_many(count as u32).await),
@@ -48,12 +59,14 @@ impl Store {
                 info.coverage.unbroken_since(version)
             };
             let entries = blocks.iter().map(|index| rules::served(map.versions(index), since, version));
-            entries.collect::<Result<Vec<_>, _>>().map(|entries| (entries, self.shared.gauge.reading()))
+            entries
+                .collect::<Result<SmallVec<[_; 1]>, _>>()
+                .map(|entries| (entries, self.shared.gauge.reading()))
         };
         loop {
             let (found, prefetched) = match self.shared.cached_map(object, &wanted) {
                 Some(map) => {
-                    (look_up(&self.info(object).ok_or(ReadError::Unknown)?, &map), Prefetched::new())
+                    (look_up(&self.info(object).ok_or(ReadError::Unknown)?, &map), Fetched::default())
                 }
                 None => {
                     // The leaf and the likely pages are read together, so that there is usually one wait.
@@ -69,7 +82,11 @@ impl Store {
                 }
             };
             let (entries, _reading) = found?;
-            let Some(blocks) = self.blocks(object, &entries, prefetched).await else { continue };
+            if let Some(runs) = self.sound_runs(object, &entries, &prefetched).await {
+                return Ok(runs);
+            }
+            // The bad read may be an old one that the page cache has kept.
+            let Some(blocks) = Box::pin(self.blocks(object, &entries, Via::Drive)).await else { continue };
             let data = |block: Block| match block.content {
                 Content::Data(data) => Ok(data),
                 _ => Err(ReadError::Damaged),
@@ -178,7 +195,7 @@ impl Store {
         loop {
             let _reading = self.shared.gauge.reading();
             let (export, entries) = self.choose_export(object, except, from, bytes_max).await?;
-            if let Some(blocks) = self.blocks(object, &entries, Prefetched::new()).await {
+            if let Some(blocks) = self.blocks(object, &entries, Via::PageCache).await {
                 return Ok(Export { blocks, ..export });
             }
         }
@@ -235,7 +252,7 @@ impl Store {
             }
             entries.sort_by_key(Entry::key);
             entries.dedup();
-            if let Some(blocks) = self.blocks(object, &entries, Prefetched::new()).await {
+            if let Some(blocks) = self.blocks(object, &entries, Via::PageCache).await {
                 return Ok(blocks);
             }
         }
@@ -251,7 +268,7 @@ impl Store {
             return;
         };
         for chunk in suspects.chunks(MIB as usize) {
-            self.blocks(object, chunk, Prefetched::new()).await;
+            self.blocks(object, chunk, Via::PageCache).await;
         }
     }
 

@@ -12,7 +12,6 @@ use kelpie_types::{BLOCK_SIZE, ObjectId, Position};
 use serde::{Deserialize, Serialize};
 
 use crate::entry::{Entry, Kind};
-use crate::fetch::Prefetched;
 use crate::load::Loader;
 use crate::pages::{MIB, Via};
 use crate::{CopyInfo, ReadError, Store};
@@ -196,7 +195,7 @@ impl Store {
     ) -> bool {
         let mut news = Vec::new();
         for chunk in entries.chunks(BLOCKS_PER_READ) {
-            news.extend(self.read_pages(object, chunk, Prefetched::new(), Via::Drive).await.1);
+            news.extend(self.read_pages(object, chunk, Via::Drive).await.1);
         }
         self.drop_outdated(object, &mut news).await;
         failed.extend(news.iter().filter(|entry| entry.kind == Kind::Suspect).map(Entry::key));

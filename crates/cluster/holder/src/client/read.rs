@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use kelpie_epoch::{Nodes, State};
 use kelpie_peers::{Call, Once};
-use kelpie_types::{BlockData, BlockMask, Coverage, NodeId, ObjectId, Position};
+use kelpie_types::{BlockData, BlockMask, BlockRuns, Coverage, NodeId, ObjectId, Position};
 
 use super::Objects;
 use super::reader::{READ_TIMEOUT, Sources};
@@ -32,6 +32,16 @@ impl Objects {
         version: Position,
         blocks: &BlockMask,
     ) -> Result<Vec<BlockData>, ReadError> {
+        self.read_runs(object, version, blocks).await.map(BlockRuns::into_blocks)
+    }
+
+    /// The same, in the buffers that they came in.
+    pub async fn read_runs(
+        &self,
+        object: ObjectId,
+        version: Position,
+        blocks: &BlockMask,
+    ) -> Result<BlockRuns, ReadError> {
         let wanted = || Wanted { object, version, blocks: blocks.clone() };
         match self.reader.read(wanted(), Sources::Holders).await {
             // Boxed, or every read would carry the search's state around.
@@ -42,7 +52,7 @@ impl Objects {
     }
 
     /// No holder served the read. The copy may be on a former holder, or in pieces on several nodes.
-    async fn search(&self, wanted: Wanted) -> Result<Vec<BlockData>, ReadError> {
+    async fn search(&self, wanted: Wanted) -> Result<BlockRuns, ReadError> {
         let (view, object) = (self.peers.view(), wanted.object);
         let mut near = view.first_up(object.partition(), NEAR_NODES).into_vec();
         near.extend(view.homes(object.partition()).into_iter().filter(|&home| !view.is_up(home)));
@@ -76,15 +86,15 @@ impl Objects {
     }
 
     /// A copy serves a read whole or not at all, so each may have refused it for a different block.
-    async fn read_by_halves(&self, wanted: Wanted, sources: &Nodes) -> Option<Vec<BlockData>> {
+    async fn read_by_halves(&self, wanted: Wanted, sources: &Nodes) -> Option<BlockRuns> {
         let middle = wanted.blocks.iter().nth(wanted.blocks.len().div_ceil(2))?;
-        let (mut front, mut back, mut found) = (wanted.clone(), wanted, Vec::new());
+        let (mut front, mut back, mut found) = (wanted.clone(), wanted, BlockRuns::default());
         back.blocks.remove(0..middle);
         front.blocks.subtract(&back.blocks);
         for half in [front, back] {
-            found.extend(match self.reader.read(half.clone(), Sources::InOrder(sources.clone())).await {
-                Ok(blocks) => blocks,
-                Err(_) => Box::pin(self.read_by_halves(half, sources)).await?,
+            found.0.extend(match self.reader.read(half.clone(), Sources::InOrder(sources.clone())).await {
+                Ok(blocks) => blocks.0,
+                Err(_) => Box::pin(self.read_by_halves(half, sources)).await?.0,
             });
         }
         Some(found)
@@ -95,7 +105,7 @@ impl Objects {
         &self,
         wanted: Wanted,
         copies: &mut Vec<(NodeId, Coverage)>,
-    ) -> Result<Vec<BlockData>, ReadError> {
+    ) -> Result<BlockRuns, ReadError> {
         let since = |coverage: &Coverage| coverage.unbroken_since(wanted.version);
         let current = Sources::InOrder(covering(copies, wanted.version));
         let outcome = self.reader.read(wanted.clone(), current).await;
@@ -117,7 +127,7 @@ impl Objects {
         &self,
         mut wanted: Wanted,
         mut copies: Vec<(NodeId, Coverage)>,
-    ) -> Result<Vec<BlockData>, ReadError> {
+    ) -> Result<BlockRuns, ReadError> {
         let mut found = BTreeMap::new();
         while !wanted.blocks.is_empty() {
             let sources = covering(&mut copies, wanted.version);
@@ -126,7 +136,7 @@ impl Objects {
             written.blocks.subtract(&unwritten);
             if !written.blocks.is_empty() {
                 let data = self.reader.read(written.clone(), Sources::InOrder(sources)).await?;
-                found.extend(written.blocks.iter().zip(data));
+                found.extend(written.blocks.iter().zip(data.into_blocks()));
             }
             wanted.blocks.intersect(&unwritten);
             wanted.version = since;
@@ -154,7 +164,7 @@ impl Objects {
         &self,
         wanted: Wanted,
         mut copies: Vec<(NodeId, Coverage)>,
-    ) -> Result<Vec<BlockData>, ReadError> {
+    ) -> Result<BlockRuns, ReadError> {
         copies.sort_by_key(|(_, coverage)| std::cmp::Reverse(coverage.version()));
         let (target, _) = copies.remove(0);
         for (source, coverage) in copies.into_iter().filter(|&(source, _)| source != target) {

@@ -10,14 +10,15 @@ use std::rc::{Rc, Weak};
 use std::task::{Poll, Waker};
 use std::time::Duration;
 
+use futures::FutureExt;
 use kelpie_env::yield_now;
-use kelpie_epoch::Nodes;
+use kelpie_epoch::{Feature, Nodes};
 use kelpie_peers::{Call, Hedge, Once, Peers};
-use kelpie_types::{BlockData, NodeId};
+use kelpie_types::{BlockData, BlockRuns, NodeId};
 
 use super::ReadError;
 use super::ranking::{QUEUEING_MAX, Ranking};
-use crate::messages::{Read, SHARED_BLOCKS_MAX, Wanted};
+use crate::messages::{Read, ReadRuns, SHARED_BLOCKS_MAX, Wanted};
 
 /// How long the last holder to be asked is waited for before looking elsewhere.
 pub(super) const READ_TIMEOUT: Duration = Duration::from_secs(3);
@@ -30,7 +31,8 @@ const HEDGED_BLOCKS_MAX: usize = 512;
 /// An answer may wait behind every block that is under way. This is what one takes at 16 Mbit/s.
 const TIME_PER_BLOCK: Duration = Duration::from_millis(2);
 
-type Outcome = Result<Vec<BlockData>, ReadError>;
+type Outcome = Result<BlockRuns, ReadError>;
+type Answer = Result<BlockRuns, kelpie_store::ReadError>;
 
 pub(super) struct Reader {
     peers: Peers,
@@ -166,7 +168,7 @@ impl Reader {
         let (this, began) = (self.clone(), self.peers.rt().now());
         let transfer =
             (TIME_PER_BLOCK * self.blocks_under_way.get().saturating_sub(blocks) as u32).min(QUEUEING_MAX);
-        let call = self.peers.call(node, Read(message).with(Once(READ_TIMEOUT + queueing.max(transfer))));
+        let call = self.call(node, message, Once(READ_TIMEOUT + queueing.max(transfer)));
         self.peers.rt().spawn(async move {
             let (rt, mut call) = (this.peers.rt(), pin!(call));
             let is_overtaken = || waiting(&requests).next().is_none();
@@ -183,11 +185,32 @@ impl Reader {
                 }
             }
             this.peers.note_read(node, blocks, rt.now() - began, is_overtaken());
-            let mut answers = reply.into_iter().flatten().flatten();
+            let mut answers = reply.into_iter().flatten();
             for request in &requests {
                 this.take_answer(request, answers.next()).await;
             }
         });
+    }
+
+    /// The answers, in order, or none if the call fails.
+    fn call(
+        &self,
+        node: NodeId,
+        mut message: Vec<Wanted>,
+        limit: Once,
+    ) -> impl Future<Output = Vec<Answer>> + use<> {
+        let is_long = |wanted: &mut Wanted| wanted.blocks.len() > SHORT_READ_BLOCKS;
+        match message.pop_if(|wanted| is_long(wanted) && self.peers.view().allows(Feature::BlockRuns)) {
+            Some(wanted) => {
+                assert!(message.is_empty(), "a long read has a message to itself");
+                self.peers.call(node, ReadRuns(wanted).with(limit)).map(Vec::from_iter).left_future()
+            }
+            None => {
+                let call = self.peers.call(node, Read(message).with(limit)).map(Result::unwrap_or_default);
+                call.map(|answers| answers.into_iter().map(|it| it.map(BlockRuns::from_iter)).collect())
+                    .right_future()
+            }
+        }
     }
 
     /// Says no if that has to be put off.
@@ -202,11 +225,7 @@ impl Reader {
         true
     }
 
-    async fn take_answer(
-        self: &Rc<Self>,
-        request: &Weak<Request>,
-        answer: Option<Result<Vec<BlockData>, kelpie_store::ReadError>>,
-    ) {
+    async fn take_answer(self: &Rc<Self>, request: &Weak<Request>, answer: Option<Answer>) {
         let Some(request) = request.upgrade().filter(|request| !request.is_settled.get()) else { return };
         match answer {
             Some(Ok(data)) if request.is_answered_by(&data).await => request.settle(Ok(data)),
@@ -238,16 +257,19 @@ impl Request {
         has_room
     }
 
-    async fn is_answered_by(&self, data: &[BlockData]) -> bool {
-        for (count, (index, block)) in (1..).zip(self.wanted.blocks.iter().zip(data)) {
-            if !block.is_intact(self.wanted.object, index) {
+    async fn is_answered_by(&self, data: &BlockRuns) -> bool {
+        if !data.has_blocks(self.blocks) {
+            return false;
+        }
+        for (count, (index, (bytes, checksum))) in (1..).zip(self.wanted.blocks.iter().zip(data.iter())) {
+            if BlockData::checksum_of(self.wanted.object, index, bytes) != checksum {
                 return false;
             }
-            if count % CHECKSUMS_PER_YIELD == 0 && count < data.len() {
+            if count % CHECKSUMS_PER_YIELD == 0 && count < self.blocks {
                 yield_now().await;
             }
         }
-        data.len() == self.blocks
+        true
     }
 
     /// The first outcome stands.

@@ -5,15 +5,16 @@
 use std::rc::Rc;
 use std::time::Duration;
 
+use futures::FutureExt;
 use kelpie_env::sabotage::{Rule, broken};
 use kelpie_env::{Instant, Lane};
-use kelpie_epoch::Nodes;
+use kelpie_epoch::{Feature, Nodes};
 use kelpie_peers::{Batched, Peers, Permit, Stores};
 use kelpie_types::{BLOCK_SIZE, COPIES, NodeId};
 
 use super::{Objects, Staging};
 use crate::STAGING_NODES;
-use crate::messages::Stage;
+use crate::messages::{Stage, StageRuns};
 
 /// A node that has answered nothing for this long isn't tried. With too few others, the log is used instead.
 const SILENCE_MAX: Duration = Duration::from_millis(60);
@@ -110,8 +111,13 @@ impl Batched for StagedCopy {
         batch: Vec<Self>,
     ) -> impl Future<Output = ()> + 'static {
         let (stores, sent_at) = (peers.stores(), peers.rt().now());
-        let changes = batch.iter().map(|Self(staging)| staging.change.clone()).collect();
-        let call = peers.call(node, Stage { epoch, lane, changes });
+        let objects = batch.iter().map(|Self(staging)| staging.to_send());
+        let call = if peers.view().allows(Feature::BlockRuns) {
+            peers.call(node, StageRuns { epoch, lane, objects: objects.collect() }).left_future()
+        } else {
+            let changes = objects.map(|object| Rc::new(object.into())).collect();
+            peers.call(node, Stage { epoch, lane, changes }).right_future()
+        };
         async move {
             let reply = call.await;
             match reply {

@@ -3,15 +3,23 @@
 use std::cell::{Ref, RefCell};
 use std::rc::Rc;
 
+use bytes::Bytes;
 use kelpie_env::Signal;
 use kelpie_epoch::Nodes;
-use kelpie_types::{Block, BlockData, Change, Content, Map, NodeId, ObjectId, Position, readdress};
+use kelpie_types::{
+    BLOCK_SIZE, Block, BlockData, BlockRun, Change, Content, Map, NodeId, ObjectId, Position, fingerprint,
+    readdress,
+};
+
+use crate::messages::StagedRun;
 
 /// One staged object, and where it is.
 pub struct Staging {
     pub object: ObjectId,
+    first: u16,
     /// Empty if an earlier writer staged it.
-    pub(super) change: Rc<Change>,
+    blocks: BlockRun,
+    fingerprints: Vec<u32>,
     /// It can still grow after the third, when a late holder answers.
     stored_on: RefCell<Nodes>,
     /// The nodes that it has been sent to, and that are yet to answer.
@@ -24,11 +32,16 @@ pub struct Staging {
 pub type Stagings = Map<Position, Rc<Staging>>;
 
 impl Staging {
-    pub fn new(change: Change) -> Rc<Self> {
-        let (object, change) = (change.object, Rc::new(change));
+    /// For whole blocks, from index `first` on.
+    pub fn new(object: ObjectId, first: u16, bytes: Bytes) -> Rc<Self> {
+        // In one pass, so that the second finds the block in the core's cache.
+        let sums = |(block, index)| (BlockData::checksum_of(object, index, block), fingerprint(block));
+        let (checksums, fingerprints) = bytes.chunks(BLOCK_SIZE).zip(first..).map(sums).unzip();
         Rc::new(Self {
             object,
-            change,
+            first,
+            blocks: BlockRun { checksums, bytes },
+            fingerprints,
             stored_on: RefCell::default(),
             unanswered: RefCell::default(),
             stand_ins: RefCell::default(),
@@ -38,12 +51,21 @@ impl Staging {
 
     /// What an earlier writer staged.
     pub fn inherited(object: ObjectId) -> Rc<Self> {
-        Self::new(Change { object, coverage: Default::default(), blocks: Vec::new() })
+        Self::new(object, 0, Bytes::new())
     }
 
     /// How many of its blocks this node has in memory.
     pub fn blocks(&self) -> usize {
-        self.change.blocks.len()
+        self.blocks.checksums.len()
+    }
+
+    /// Of those blocks, for its pointer.
+    pub fn fingerprints(&self) -> &[u32] {
+        &self.fingerprints
+    }
+
+    pub(super) fn to_send(&self) -> StagedRun {
+        StagedRun { object: self.object, first: self.first, blocks: self.blocks.clone() }
     }
 
     /// The nodes besides its holders that it was sent to, whether or not they answered.
@@ -53,12 +75,8 @@ impl Staging {
 
     /// One of its blocks as a block of `object`, without going over the bytes again.
     pub fn block_for(&self, object: ObjectId, index: u16) -> Option<BlockData> {
-        let blocks = &self.change.blocks;
-        let block = blocks.get(usize::from(index.checked_sub(blocks.first()?.index)?))?;
-        assert_eq!(block.index, index, "{} isn't one run of blocks", self.object);
-        let Content::Data(data) = &block.content else { return None };
-        let checksum = readdress(data.checksum, index, self.object, object);
-        Some(BlockData { bytes: data.bytes.clone(), checksum })
+        let BlockData { bytes, checksum } = self.blocks.block(usize::from(index.checked_sub(self.first)?))?;
+        Some(BlockData { bytes, checksum: readdress(checksum, index, self.object, object) })
     }
 
     fn is_on(&self, node: NodeId) -> bool {
@@ -68,7 +86,7 @@ impl Staging {
     /// Where an inherited one is, nobody knows. A wrong guess costs a round trip, while sending the bytes
     /// would need room a second time, which a full drive hasn't got.
     fn may_be_on(&self, node: NodeId) -> bool {
-        self.change.blocks.is_empty() || self.is_on(node)
+        self.blocks() == 0 || self.is_on(node)
     }
 
     pub(super) fn note_sent(&self, node: NodeId, is_stand_in: bool) {

@@ -48,7 +48,8 @@ impl Answer {
 
 /// The queue that the call waits in, if it carries guests' data. Other calls' time limits are strict.
 pub(crate) fn queue_of<C: Call>(to: NodeId, request: &C) -> Option<Queue> {
-    matches!(C::KIND, Kind::Append | Kind::Stage | Kind::Merge | Kind::Read).then(|| (to, request.lane()))
+    matches!(C::KIND.family(), Kind::Append | Kind::Stage | Kind::Merge | Kind::Read)
+        .then(|| (to, request.lane()))
 }
 
 impl Backlogs {

@@ -81,7 +81,7 @@ impl Timing {
     }
 
     pub fn begin_call(&self, node: NodeId, kind: Kind) -> TimedCall {
-        self.latencies.begin(node, kind)
+        self.latencies.begin(node, kind.family())
     }
 
     /// Only for calls that wait for no drive and no third node.

@@ -127,8 +127,8 @@ impl Session {
         for change in changes {
             budget.spend(1 + change.blocks.len() / 4).await;
         }
-        for staging in stagings {
-            budget.spend(1 + staging.blocks() / 4).await;
+        for _freed in stagings {
+            budget.spend(8).await;
         }
         for _freed in steps.into_iter().chain(covered) {
             budget.spend(1).await;

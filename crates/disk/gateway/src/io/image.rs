@@ -3,21 +3,20 @@
 use std::cell::RefCell;
 use std::ops::Range;
 
-use bytes::Bytes;
 use futures::future::try_join_all;
 use kelpie_env::yield_now;
 use kelpie_holder::ReadError;
 use kelpie_inode::{Inode, Layer, blocks_of_page, page_of, slot_runs};
 use kelpie_node_api::Extent;
-use kelpie_types::{BLOCK_SIZE, BlockMask, ObjectId, Position, Slot};
+use kelpie_types::{BLOCK_SIZE, BlockMask, BlockRuns, ObjectId, Position, Slot};
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
 use crate::Gateway;
 use crate::cache::{Cache, Vintage};
+use crate::io::gathered::Gathered;
 
 pub(crate) const BLOCK: u64 = BLOCK_SIZE as u64;
-static ZEROS: [u8; BLOCK_SIZE] = [0; BLOCK_SIZE];
 /// Longer reads are taken for a scan, and would only push better blocks out.
 pub(crate) const CACHED_READ_BLOCKS: usize = 16;
 /// Copying this many blocks into fresh pages of the cache takes about 100 µs.
@@ -39,64 +38,33 @@ pub(crate) struct Mapped {
     pub end: u64,
 }
 
-/// The blocks of one read. Those not found yet are `None`.
-pub(crate) struct Gathered {
-    first: u64,
-    blocks: SmallVec<[Option<Bytes>; 2]>,
-}
-
-impl Gathered {
-    pub fn new(blocks: Range<u64>) -> Self {
-        Self { first: blocks.start, blocks: blocks.map(|_| None).collect() }
-    }
-
-    fn range(&self) -> Range<u64> {
-        self.first..self.first + self.blocks.len() as u64
-    }
-
-    /// Fills in `blocks` from `bytes`, or with zeros if that is empty.
-    pub fn fill(&mut self, blocks: Range<u64>, bytes: &Bytes) {
-        for (index, block) in blocks.enumerate() {
-            let part = if bytes.is_empty() {
-                zeros()
-            } else {
-                bytes.slice(index * BLOCK_SIZE..(index + 1) * BLOCK_SIZE)
-            };
-            self.blocks[(block - self.first) as usize] = Some(part);
-        }
-    }
-
-    pub fn place(&mut self, object: ObjectId, index: u16) -> &mut Option<Bytes> {
-        &mut self.blocks[(object.slot.block(index) - self.first) as usize]
-    }
-
-    /// Looks in the cache for those of an object's blocks that are still lacking, and gives the rest.
-    fn fill_from_cache(
-        &mut self,
-        cache: &Cache,
-        object: ObjectId,
-        vintage: Vintage,
-        indices: impl Iterator<Item = u16>,
-    ) -> BlockMask {
-        let mut lacking = BlockMask::default();
-        for index in indices {
-            let block = self.place(object, index);
-            *block = block.take().or_else(|| cache.block(&(object, vintage, index)));
-            if block.is_none() {
-                lacking.insert(index..index + 1);
+/// Looks in the cache for those of an object's blocks that are still lacking, and gives the rest.
+fn fill_from_cache(
+    gathered: &mut Gathered,
+    cache: &Cache,
+    object: ObjectId,
+    vintage: Vintage,
+    indices: impl Iterator<Item = u16>,
+) -> BlockMask {
+    let mut lacking = BlockMask::default();
+    for index in indices {
+        let block = object.slot.block(index);
+        if !gathered.has(block) {
+            match cache.block(&(object, vintage, index)) {
+                Some(bytes) => gathered.fill(block..block + 1, bytes),
+                None => lacking.insert(index..index + 1),
             }
         }
-        lacking
     }
-
-    /// Only for when every block has been looked up: what no layer has is a hole.
-    pub fn finish(self) -> Vec<Bytes> {
-        self.blocks.into_iter().map(|block| block.unwrap_or_else(zeros)).collect()
-    }
+    lacking
 }
 
-fn zeros() -> Bytes {
-    Bytes::from_static(&ZEROS)
+/// Fills in what a holder has sent for these indices of a slot.
+pub(crate) fn fill_from_reply(gathered: &mut Gathered, slot: Slot, indices: &BlockMask, reply: BlockRuns) {
+    for (stretch, bytes) in reply.into_stretches(indices) {
+        let first = slot.block(stretch.start);
+        gathered.fill(first..first + stretch.len() as u64, bytes);
+    }
 }
 
 /// A stored inode, and how its blocks are cached.
@@ -140,7 +108,7 @@ struct Miss {
 impl Gateway {
     /// Looks up the blocks that `gathered` still lacks. Each goes straight to the one object that has it.
     pub(crate) async fn gather(&self, image: &impl Image, gathered: &mut Gathered) -> Result<(), ReadError> {
-        if gathered.blocks.iter().all(Option::is_some) {
+        if gathered.is_whole() {
             return Ok(());
         }
         let mut misses: SmallVec<[Miss; 1]> = SmallVec::new();
@@ -155,7 +123,7 @@ impl Gateway {
             for layer in &layers {
                 let (object, vintage) = (layer.object, image.vintage(layer));
                 let mapped = indices.clone().filter(|&index| layer.blocks.contains(index));
-                let blocks = gathered.fill_from_cache(&self.cache, object, vintage, mapped);
+                let blocks = fill_from_cache(gathered, &self.cache, object, vintage, mapped);
                 if !blocks.is_empty() {
                     misses.push(Miss { object, version: layer.version, vintage, blocks });
                 }
@@ -180,26 +148,28 @@ impl Gateway {
         let is_frozen = matches!(vintage, Vintage::Version(_));
         // Clones boot from the same blocks, however they read them.
         let is_inherited = image.is_inherited(object);
-        let is_short = gathered.borrow().blocks.len() <= CACHED_READ_BLOCKS;
+        let is_short = gathered.borrow().range().count() <= CACHED_READ_BLOCKS;
         if is_inherited && self.cache.fetches.wait_for_overlapping(object, version, &blocks).await {
-            blocks = gathered.borrow_mut().fill_from_cache(&self.cache, object, vintage, blocks.iter());
+            blocks = fill_from_cache(&mut gathered.borrow_mut(), &self.cache, object, vintage, blocks.iter());
             if blocks.is_empty() {
                 return Ok(());
             }
         }
         let _fetch = is_inherited.then(|| self.cache.fetches.begin(object, version, &blocks));
-        let reply = self.objects.read(object, version, &blocks).await?;
-        for (count, (index, block)) in (1..).zip(blocks.iter().zip(reply)) {
-            let key = (object, vintage, index);
-            let is_wanted = || image.is_prefetch() || self.cache.admits(&key);
-            if is_inherited || (is_short && (is_frozen || image.is_current()) && is_wanted()) {
-                self.cache.keep_block(key, &block.bytes);
-            }
-            *gathered.borrow_mut().place(object, index) = Some(block.bytes);
-            if is_inherited && count % COPIES_PER_YIELD == 0 {
-                yield_now().await;
+        let reply = self.objects.read_runs(object, version, &blocks).await?;
+        if is_inherited || is_short {
+            for (count, (index, (bytes, _))) in (1..).zip(blocks.iter().zip(reply.iter())) {
+                let key = (object, vintage, index);
+                let is_wanted = || image.is_prefetch() || self.cache.admits(&key);
+                if is_inherited || ((is_frozen || image.is_current()) && is_wanted()) {
+                    self.cache.keep_block(key, bytes);
+                }
+                if count % COPIES_PER_YIELD == 0 {
+                    yield_now().await;
+                }
             }
         }
+        fill_from_reply(&mut gathered.borrow_mut(), object.slot, &blocks, reply);
         Ok(())
     }
 

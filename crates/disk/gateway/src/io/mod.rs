@@ -6,6 +6,7 @@ pub(crate) mod coalescing;
 pub(crate) mod deadlines;
 pub(crate) mod edges;
 pub(crate) mod fairness;
+pub(crate) mod gathered;
 pub(crate) mod image;
 pub(crate) mod line;
 pub(crate) mod meter;

@@ -16,7 +16,8 @@ use kelpie_types::{ObjectId, Position};
 
 use crate::cache::Vintage;
 use crate::io::client::Client;
-use crate::io::image::{Gathered, Image, Mapped};
+use crate::io::gathered::Gathered;
+use crate::io::image::{Image, Mapped};
 use crate::session::Session;
 use crate::state::Base;
 use crate::state::NOW;
@@ -150,7 +151,7 @@ impl Session {
             let mut absent = Vec::new();
             for run in self.state().tail().dirty().within(blocks.clone()) {
                 unsaved = unsaved.max(run.position);
-                if run.absent { absent.push(run) } else { gathered.fill(run.blocks, &run.bytes) }
+                if run.absent { absent.push(run) } else { gathered.fill(run.blocks, run.bytes) }
             }
             if self.withholds_from_read(&blocks, reader) {
                 Box::pin(self.shortage_changed()).await?;
@@ -166,7 +167,7 @@ impl Session {
                     self.back_off(&mut pause).await;
                     continue;
                 };
-                runs.into_iter().for_each(|run| gathered.fill(run.blocks, &run.bytes));
+                runs.into_iter().for_each(|run| gathered.fill(run.blocks, run.bytes));
             }
             match gateway.gather(&image, &mut gathered).await {
                 Ok(()) => return Ok((gathered.finish(), unsaved)),
@@ -186,7 +187,7 @@ impl Session {
         let (image, mut gathered) =
             (LiveImage { is_prefetch: true, ..self.image() }, Gathered::new(blocks.clone()));
         // Write-back may have cached their new contents already, which the old must not replace.
-        self.state().tail().dirty().within(blocks).for_each(|run| gathered.fill(run.blocks, &run.bytes));
+        self.state().tail().dirty().within(blocks).for_each(|run| gathered.fill(run.blocks, run.bytes));
         let _ = gateway.gather(&image, &mut gathered).await;
     }
 

@@ -11,7 +11,8 @@ use kelpie_inode::{Inode, Layer, Layers, Unreadable};
 use kelpie_types::{BlockMask, Slot};
 
 use crate::Gateway;
-use crate::io::image::Gathered;
+use crate::io::gathered::Gathered;
+use crate::io::image::fill_from_reply;
 
 impl Gateway {
     /// The layers of a slot whose page isn't cached. It may also fill in the wanted `indices`.
@@ -32,17 +33,17 @@ impl Gateway {
         let guesses = inode.layers_of(&self.cache.inodes.outlines(), slot).await.unwrap_or_default();
         let Some(guess) = guesses.into_iter().find(has_all) else { return loading.await };
 
-        let reading = pin!(self.objects.read(guess.object, guess.version, &wanted));
+        let reading = pin!(self.objects.read_runs(guess.object, guess.version, &wanted));
         let (layers, reading) = match select(loading, reading).await {
             Either::Left((layers, reading)) => (layers?, Either::Left(reading)),
             Either::Right((read, loading)) => (loading.await?, Either::Right(std::future::ready(read))),
         };
         // A holder may still have a block that has been trimmed, or that a clone has overwritten in its own object.
         let is_guess = |layer: &Layer| (layer.object, layer.version) == (guess.object, guess.version);
-        if layers.iter().any(|layer| is_guess(layer) && has_all(layer)) {
-            for (index, block) in wanted.iter().zip(reading.await.unwrap_or_default()) {
-                gathered.place(guess.object, index).get_or_insert(block.bytes);
-            }
+        if layers.iter().any(|layer| is_guess(layer) && has_all(layer))
+            && let Ok(reply) = reading.await
+        {
+            fill_from_reply(gathered, slot, &wanted, reply);
         }
         Ok(layers)
     }

@@ -8,7 +8,7 @@ use std::rc::Rc;
 use bytes::Bytes;
 use kelpie_env::YieldBudget;
 use kelpie_holder::Staging;
-use kelpie_inode::{slot_runs, stored};
+use kelpie_inode::slot_runs;
 use kelpie_peers::Transfer;
 use kelpie_types::{BLOCK_SIZE, Change, Content, DiskId, Slot};
 
@@ -125,7 +125,7 @@ impl Session {
         let Some(object) = self.change(|state| state.begin_staging(slot)) else {
             return Piece { block, bytes, staged: None };
         };
-        let staging = Staging::new(stored::born_with(object, first, &bytes));
+        let staging = Staging::new(object, first, bytes.clone());
         let staged = Staged { session: self, staging };
         let is_stored = gateway.objects.stage(&staged.staging, permit).await;
         gateway.staged_bytes.update(|total| total + if is_stored { length } else { 0 });

@@ -14,7 +14,8 @@ use kelpie_types::{BLOCK_SIZE, DiskId, LogId, NodeId, ObjectId, Position};
 use serde::{Deserialize, Serialize};
 
 use crate::Gateway;
-use crate::io::image::{Gathered, Mapped};
+use crate::io::gathered::Gathered;
+use crate::io::image::Mapped;
 use crate::io::order::overlap;
 use crate::session::Session;
 use crate::state::dirty::{DirtyMap, Run, overlay};
@@ -111,10 +112,13 @@ impl Session {
         }
         let mut gathered = Gathered::new(blocks.clone());
         for run in self.fetch_absent(gateway, dirty.within(blocks.clone()).collect()).await? {
-            gathered.fill(run.blocks, &run.bytes);
+            gathered.fill(run.blocks, run.bytes);
         }
         gateway.gather(&inode, &mut gathered).await.ok()?;
-        Some(SnapshotReply::Bytes(gathered.finish()))
+        // The reply has a part for each block.
+        let parts = gathered.finish();
+        let blocks = parts.iter().flat_map(|part| part.chunks(BLOCK_SIZE).map(|block| part.slice_ref(block)));
+        Some(SnapshotReply::Bytes(blocks.collect()))
     }
 
     /// What `blocks` were made of at a position in the tail: a stored inode, and the records that lie over it.

@@ -16,7 +16,6 @@ use kelpie_env::{Wait, race};
 use kelpie_node_api::{
     Extent, Histogram, IoError, OutagePolicy, PATIENCE, REQUEST_SIZE_MAX, Traffic, Volume, VolumeInfo,
 };
-use kelpie_types::BLOCK_SIZE;
 
 use crate::io::client::Client;
 use crate::io::deadlines::Deadlines;
@@ -158,7 +157,7 @@ impl Direct {
             .await?;
         self.gateway.traffic.borrow_mut().bytes_read += length as u64;
         if let Some(last) = parts.last_mut() {
-            last.truncate(BLOCK_SIZE - (blocks.end * BLOCK - bytes.end) as usize);
+            last.truncate(last.len() - (blocks.end * BLOCK - bytes.end) as usize);
             drop(parts[0].split_to((offset % BLOCK) as usize));
         }
         Ok(parts)

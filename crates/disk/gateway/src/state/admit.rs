@@ -9,7 +9,7 @@ use std::rc::Rc;
 use bytes::Bytes;
 use kelpie_holder::Staging;
 use kelpie_inode::Op;
-use kelpie_types::{BLOCK_SIZE, Position, fingerprint};
+use kelpie_types::{BLOCK_SIZE, Position};
 
 use super::DiskState;
 use crate::ownership::attachment::Attachment;
@@ -163,7 +163,7 @@ impl Permit<'_> {
                     append(state, op, Bytes::new());
                 }
                 Record::Staged { block, bytes, staging } => {
-                    let fingerprints = bytes.chunks(BLOCK_SIZE).map(fingerprint).collect();
+                    let fingerprints = staging.fingerprints().into();
                     let (serial, origin) = (author.next_serial(state), staging.object.origin());
                     let length = bytes.len() as u64;
                     let position = append(state, Op::Staged { serial, block, origin, fingerprints }, bytes);

@@ -154,7 +154,7 @@ impl HolderThread {
             outcome?;
             holder.put_in_service();
         }
-        let sibling = peers.introduce(Role::Holder);
+        let sibling = holder.introduce();
         let this = Rc::new(Self {
             holder,
             folder,

@@ -55,6 +55,43 @@ impl Aligned {
     }
 }
 
+/// What a direct write takes its bytes from.
+pub enum Source {
+    Copied(Aligned),
+    /// They lie end to end, from a page boundary on.
+    InPlace {
+        parts: Vec<Bytes>,
+        length: usize,
+    },
+}
+
+impl Source {
+    /// Gives the parts back if they have to be copied.
+    pub fn in_place(parts: Vec<Bytes>) -> Result<Self, Vec<Bytes>> {
+        let is_aligned = parts.first().is_some_and(|first| first.as_ptr().addr().is_multiple_of(ALIGNMENT));
+        if is_aligned && parts.windows(2).all(|pair| pair[0].as_ptr_range().end == pair[1].as_ptr()) {
+            Ok(Self::InPlace { length: parts.iter().map(Bytes::len).sum(), parts })
+        } else {
+            Err(parts)
+        }
+    }
+
+    /// Its address, for the kernel alone: the parts may be of several allocations.
+    pub fn start(&self) -> *const u8 {
+        match self {
+            Self::Copied(buffer) => buffer.as_ptr(),
+            Self::InPlace { parts, .. } => parts[0].as_ptr(),
+        }
+    }
+
+    pub fn length(&self) -> usize {
+        match self {
+            Self::Copied(buffer) => buffer.len(),
+            Self::InPlace { length, .. } => *length,
+        }
+    }
+}
+
 impl Drop for Aligned {
     fn drop(&mut self) {
         let pages = std::mem::take(&mut self.pages);
@@ -90,5 +127,23 @@ impl DerefMut for Aligned {
 impl AsRef<[u8]> for Aligned {
     fn as_ref(&self) -> &[u8] {
         self
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_parts_that_lie_end_to_end_from_a_page_boundary_are_written_in_place() {
+        let buffer = Bytes::from_owner(Aligned::new(4 * ALIGNMENT));
+        let page = |nth: usize| buffer.slice(nth * ALIGNMENT..(nth + 1) * ALIGNMENT);
+        let source = Source::in_place(vec![page(1), page(2)]).ok().unwrap();
+        assert_eq!((source.start(), source.length()), (page(1).as_ptr(), 2 * ALIGNMENT));
+        for parts in
+            [vec![page(0), page(2)], vec![page(1), page(0)], vec![buffer.slice(8..ALIGNMENT + 8)], vec![]]
+        {
+            assert!(Source::in_place(parts).is_err());
+        }
     }
 }

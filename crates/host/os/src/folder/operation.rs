@@ -10,7 +10,7 @@ use io_uring::{opcode, squeue, types};
 use kelpie_env::{ALIGNMENT, FileError};
 use tokio::sync::oneshot;
 
-use super::aligned::Aligned;
+use super::aligned::{Aligned, Source};
 use super::dsync::Trial;
 use super::stored::Stored;
 use super::{file_error, is_full, sync_error};
@@ -28,8 +28,8 @@ pub struct Operation {
 }
 
 pub enum Step {
-    Read(Transfer),
-    Write(Transfer, Syncing),
+    Read(Transfer<Aligned>),
+    Write(Transfer<Source>, Syncing),
     Sync,
 }
 
@@ -40,9 +40,9 @@ pub enum Syncing {
     Afterwards,
 }
 
-pub struct Transfer {
+pub struct Transfer<B> {
     offset: u64,
-    buffer: Aligned,
+    buffer: B,
     done: usize,
 }
 
@@ -56,11 +56,13 @@ impl Operation {
         let file = types::Fd(self.descriptor());
         let entry = match &mut self.step {
             Step::Read(transfer) => {
-                let (address, length, offset) = transfer.rest();
+                let address = transfer.buffer[transfer.done..].as_mut_ptr();
+                let (length, offset) = transfer.rest_of(transfer.buffer.len());
                 opcode::Read::new(file, address, length).offset(offset).build()
             }
             Step::Write(transfer, syncing) => {
-                let (address, length, offset) = transfer.rest();
+                let address = transfer.buffer.start().wrapping_add(transfer.done);
+                let (length, offset) = transfer.rest_of(transfer.buffer.length());
                 let flags = if *syncing == Syncing::ByFlag { libc::RWF_DSYNC } else { 0 };
                 opcode::Write::new(file, address, length).offset(offset).rw_flags(flags).build()
             }
@@ -102,7 +104,7 @@ impl Operation {
                 transfer.buffer[transfer.done..].fill(0);
                 Ok(Bytes::from_owner(transfer.buffer))
             }
-            (Step::Write(transfer, _), Ok(0)) if !transfer.buffer.is_empty() => {
+            (Step::Write(transfer, _), Ok(0)) if transfer.buffer.length() > 0 => {
                 Err(file_error(ErrorKind::WriteZero.into()))
             }
             (Step::Write(mut transfer, syncing), Ok(count)) => {
@@ -110,7 +112,7 @@ impl Operation {
                 if count > 0 {
                     file.grew_to(transfer.offset + transfer.done as u64);
                 }
-                if transfer.done < transfer.buffer.len() {
+                if transfer.done < transfer.buffer.length() {
                     return Some(Self { file, step: Step::Write(transfer, syncing), trial, caller });
                 }
                 match syncing {
@@ -125,15 +127,14 @@ impl Operation {
     }
 }
 
-impl Transfer {
-    pub fn new(offset: u64, buffer: Aligned) -> Self {
+impl<B> Transfer<B> {
+    pub fn new(offset: u64, buffer: B) -> Self {
         Self { offset, buffer, done: 0 }
     }
 
-    /// The address, length and file offset of what is still to be moved.
-    fn rest(&mut self) -> (*mut u8, u32, u64) {
-        let rest = &mut self.buffer[self.done..];
-        (rest.as_mut_ptr(), rest.len().min(ENTRY_SIZE_MAX) as u32, self.offset + self.done as u64)
+    /// The length and file offset of what is still to be moved.
+    fn rest_of(&self, length: usize) -> (u32, u64) {
+        ((length - self.done).min(ENTRY_SIZE_MAX) as u32, self.offset + self.done as u64)
     }
 }
 
@@ -150,7 +151,7 @@ mod tests {
     }
 
     fn flagged_write() -> Step {
-        Step::Write(Transfer::new(0, Aligned::new(ALIGNMENT)), Syncing::ByFlag)
+        Step::Write(Transfer::new(0, Source::Copied(Aligned::new(ALIGNMENT))), Syncing::ByFlag)
     }
 
     /// What a write with `RWF_DSYNC` comes to, if the kernel gives these results in turn.

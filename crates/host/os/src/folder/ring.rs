@@ -26,7 +26,7 @@ use tokio::task::spawn_local;
 use tokio::time::{Sleep, sleep};
 
 use super::SHORTAGE_PAUSE;
-use super::aligned::Aligned;
+use super::aligned::{Aligned, Source};
 use super::dsync::{Dsync, Trial};
 use super::operation::{Operation, Step, Syncing, Transfer};
 use super::outstanding::{Outstanding, Submitted};
@@ -91,7 +91,7 @@ impl Ring {
         Box::pin(self.queue(file, Step::Read(Transfer::new(offset, Aligned::new(length))), None))
     }
 
-    /// Direct I/O needs the parts copied into aligned memory first, which another thread may do.
+    /// Direct I/O needs aligned memory. Parts that aren't in that are copied first, which another thread may do.
     pub fn write(
         self: &Rc<Self>,
         file: &Arc<Stored>,
@@ -99,10 +99,14 @@ impl Ring {
         parts: Vec<Bytes>,
         then_sync: bool,
     ) -> Local<'static, Result<(), FileError>> {
+        let parts = match Source::in_place(parts) {
+            Ok(source) => return self.write_aligned(file, offset, source, then_sync),
+            Err(parts) => parts,
+        };
         if !offload::should_copy(parts.iter().map(Bytes::len).sum::<usize>()) {
-            return self.write_aligned(file, offset, Aligned::join(&parts), then_sync);
+            return self.write_aligned(file, offset, Source::Copied(Aligned::join(&parts)), then_sync);
         }
-        let buffer = offload::run(Class::Guest, move || Aligned::join(&parts));
+        let buffer = offload::run(Class::Guest, move || Source::Copied(Aligned::join(&parts)));
         let (this, file) = (self.clone(), file.clone());
         // A task, since the write must go on if its future is dropped.
         let task =
@@ -114,10 +118,10 @@ impl Ring {
         &self,
         file: &Arc<Stored>,
         offset: u64,
-        buffer: Aligned,
+        buffer: Source,
         then_sync: bool,
     ) -> Local<'static, Result<(), FileError>> {
-        let is_small_and_synced = then_sync && buffer.len() <= DSYNC_SIZE_MAX;
+        let is_small_and_synced = then_sync && buffer.length() <= DSYNC_SIZE_MAX;
         let trial = is_small_and_synced.then(|| self.0.borrow().dsync.begin(Instant::now()));
         let syncing = match trial {
             Some(Trial { with_flag: true, .. }) => Syncing::ByFlag,

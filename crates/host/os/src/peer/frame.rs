@@ -1,8 +1,8 @@
 //! Messages in a lane's stream: the body's length (4 bytes), the call's number (8), and the body.
 //! Numbers are little-endian. A reply repeats its request's number. See also [`ABORT`].
 
-use bytes::Bytes;
-use kelpie_env::MESSAGE_SIZE_MAX;
+use bytes::{Buf, Bytes};
+use kelpie_env::{ALIGNMENT, MESSAGE_SIZE_MAX};
 
 pub const HEADER_SIZE: usize = 12;
 /// Added to a call's number in an empty frame, to end the call without a reply. From the caller it says
@@ -10,6 +10,8 @@ pub const HEADER_SIZE: usize = 12;
 pub const ABORT: u64 = 1 << 63;
 /// Added to a request's number, and not to its reply's: the caller expects to send another at once.
 pub const POLL: u64 = 1 << 62;
+/// A body this long is placed to end on a page boundary, so that blocks at its end can go to a drive uncopied.
+const ALIGNED_SIZE_MIN: usize = 64 << 10;
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Frame {
@@ -36,6 +38,8 @@ pub struct Decoder {
     header: [u8; HEADER_SIZE],
     header_filled: usize,
     body: Vec<u8>,
+    /// How much of `body` is only there to align the rest.
+    padding: usize,
 }
 
 /// A frame of which only a part has arrived.
@@ -57,7 +61,7 @@ impl Decoder {
         (self.header_filled == HEADER_SIZE).then(|| Unfinished {
             call: u64::from_le_bytes(call),
             length: u32::from_le_bytes([a, b, c, d]) as usize,
-            received: self.body.len(),
+            received: self.body.len() - self.padding,
         })
     }
 
@@ -70,14 +74,26 @@ impl Decoder {
         if length > MESSAGE_SIZE_MAX {
             return Err(Oversized(length));
         }
-        let missing = length - received;
-        self.body.reserve_exact(missing);
-        self.body.extend_from_slice(take(input, missing));
-        if self.body.len() < length {
+        if self.body.capacity() == 0 {
+            self.make_room(length);
+        }
+        self.body.extend_from_slice(take(input, length - received));
+        if self.body.len() < self.padding + length {
             return Ok(None);
         }
         self.header_filled = 0;
-        Ok(Some(Frame { call, body: std::mem::take(&mut self.body).into() }))
+        let mut body = Bytes::from(std::mem::take(&mut self.body));
+        body.advance(std::mem::take(&mut self.padding));
+        Ok(Some(Frame { call, body }))
+    }
+
+    fn make_room(&mut self, length: usize) {
+        if length < ALIGNED_SIZE_MIN {
+            return self.body.reserve_exact(length);
+        }
+        self.body.reserve_exact(length + ALIGNMENT);
+        self.padding = (self.body.as_ptr().addr() + length).wrapping_neg() % ALIGNMENT;
+        self.body.resize(self.padding, 0);
     }
 }
 
@@ -93,6 +109,19 @@ mod tests {
     use proptest::prelude::*;
 
     use super::*;
+
+    #[test]
+    fn a_long_body_ends_on_a_page_boundary() {
+        let body: Vec<u8> = (0..ALIGNED_SIZE_MIN + 77).map(|at| at as u8).collect();
+        let (stream, mut decoder) =
+            ([&header(1, body.len() as u32)[..], &body].concat().repeat(2), Decoder::default());
+        let frames: Vec<_> =
+            stream.chunks(1).filter_map(|mut byte| decoder.decode(&mut byte).unwrap()).collect();
+        assert_eq!(frames.len(), 2);
+        for frame in frames {
+            assert!(frame.body == body && frame.body.as_ptr_range().end.addr().is_multiple_of(ALIGNMENT));
+        }
+    }
 
     proptest! {
         #[test]

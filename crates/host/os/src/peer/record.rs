@@ -119,6 +119,15 @@ pub fn body_length(&[kind, major_version, _, high, low]: &[u8; HEADER_SIZE]) -> 
     if HEADER_SIZE + length > RECORD_SIZE_MAX { Err(Error::PeerSentOversizedRecord) } else { Ok(length) }
 }
 
+/// Writes the header of a record with `length` bytes of data.
+fn begin_record(buffer: &mut [u8], length: usize) -> [u8; HEADER_SIZE] {
+    assert!(length <= PLAINTEXT_SIZE_MAX, "{length} bytes don't fit in a record");
+    let [high, low] = ((length + 1 + TAG_SIZE) as u16).to_be_bytes();
+    let header = [APPLICATION_DATA, 3, 3, high, low];
+    buffer[..HEADER_SIZE].copy_from_slice(&header);
+    header
+}
+
 impl Sealer {
     /// Changes the key if that is due, with a record at the start of `buffer` that says so. Gives its length, or zero.
     pub fn update_key_if_due(&mut self, buffer: &mut [u8]) -> Result<usize, Error> {
@@ -137,11 +146,19 @@ impl Sealer {
         self.seal_as(APPLICATION_DATA, buffer, length)
     }
 
+    /// Like [`seal`](Self::seal), for bytes that are elsewhere, and so needn't be copied first.
+    pub fn seal_from(&mut self, plaintext: &[u8], buffer: &mut [u8]) -> usize {
+        let (header, nonce) = (begin_record(buffer, plaintext.len()), self.key.next_nonce());
+        let (content, rest) = buffer[HEADER_SIZE..].split_at_mut(plaintext.len());
+        let (kind, end) = (&[APPLICATION_DATA], &mut rest[..1 + TAG_SIZE]);
+        let sealed =
+            self.key.key.seal_out_of_place_scatter(nonce, Aad::from(header), plaintext, content, kind, end);
+        sealed.expect("a record isn't too long to encrypt");
+        plaintext.len() + OVERHEAD
+    }
+
     fn seal_as(&mut self, kind: u8, buffer: &mut [u8], length: usize) -> usize {
-        assert!(length <= PLAINTEXT_SIZE_MAX, "{length} bytes don't fit in a record");
-        let [high, low] = ((length + 1 + TAG_SIZE) as u16).to_be_bytes();
-        let header = [APPLICATION_DATA, 3, 3, high, low];
-        buffer[..HEADER_SIZE].copy_from_slice(&header);
+        let header = begin_record(buffer, length);
         let (content, rest) = buffer[HEADER_SIZE..].split_at_mut(length + 1);
         content[length] = kind;
         let nonce = self.key.next_nonce();
@@ -221,17 +238,18 @@ mod tests {
     fn rustls_reads_our_records_across_key_updates() {
         crate::run(async |_| {
             let (mut socket, Session { mut sealer, .. }, mut theirs) = connected().await;
-            sealer.records_per_key = 3;
+            sealer.records_per_key = 6;
             let mut updates = 0;
             for length in [1, 2, 100, PLAINTEXT_SIZE_MAX].repeat(4) {
                 let mut buffer = vec![7; 2 * RECORD_SIZE_MAX];
                 let start = sealer.update_key_if_due(&mut buffer).unwrap();
                 updates += usize::from(start > 0);
-                let end = start + sealer.seal(&mut buffer[start..], length);
+                let middle = start + sealer.seal(&mut buffer[start..], length);
+                let end = middle + sealer.seal_from(&vec![8; length], &mut buffer[middle..]);
                 socket.write_all(&buffer[..end]).await.unwrap();
-                let mut received = vec![0; length];
+                let mut received = vec![0; 2 * length];
                 theirs.read_exact(&mut received).await.unwrap();
-                assert_eq!(received, vec![7; length]);
+                assert_eq!(received, [vec![7; length], vec![8; length]].concat());
             }
             assert_eq!(updates, 5);
         });

@@ -43,6 +43,22 @@ impl Plaintext {
         self.parts.push_back(Part::Body(bytes));
     }
 
+    /// Makes a record of as much as one takes, at the start of `buffer`, and gives its length.
+    fn seal_record(&mut self, sealer: &mut Sealer, buffer: &mut [u8]) -> usize {
+        if let Some(Part::Body(bytes)) = self.parts.front()
+            && let Some(whole) = bytes[self.consumed..].get(..PLAINTEXT_SIZE_MAX)
+        {
+            let length = sealer.seal_from(whole, buffer);
+            self.consumed += PLAINTEXT_SIZE_MAX;
+            self.length -= PLAINTEXT_SIZE_MAX;
+            // This lets go of the parts that have ended.
+            self.drain_into(&mut []);
+            return length;
+        }
+        let length = self.drain_into(&mut buffer[HEADER_SIZE..][..PLAINTEXT_SIZE_MAX]);
+        sealer.seal(buffer, length)
+    }
+
     /// Moves as much as fits, and says how much that was.
     pub fn drain_into(&mut self, buffer: &mut [u8]) -> usize {
         let mut filled = 0;
@@ -120,9 +136,7 @@ impl Writer {
         RECORDS.with_borrow_mut(|records| {
             let mut end = self.sealer.update_key_if_due(records).map_err(io::Error::other)?;
             while end < STEP_SIZE && self.plaintext.length > 0 {
-                let record = &mut records[end..];
-                let length = self.plaintext.drain_into(&mut record[HEADER_SIZE..][..PLAINTEXT_SIZE_MAX]);
-                end += self.sealer.seal(record, length);
+                end += self.plaintext.seal_record(&mut self.sealer, &mut records[end..]);
             }
             let sent = self.try_write(&records[..end])?;
             self.refused = Bytes::copy_from_slice(&records[sent..end]);
