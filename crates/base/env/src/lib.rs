@@ -10,6 +10,7 @@ mod bounds;
 mod files;
 mod network;
 mod pace;
+mod posting;
 mod racing;
 mod reread;
 mod run_dir;
@@ -28,6 +29,7 @@ pub use network::{
     Address, Class, Datagrams, FULL_PACKET, Lane, MESSAGE_SIZE_MAX, Message, NetError, Network, Service,
 };
 pub use pace::Pacer;
+pub use posting::{CallQueue, Inbox, Outlet, Posted, ReplyTo, ReturnAddress};
 pub use racing::{Race, Timeout, race};
 pub use reread::{READ_PATIENCE, Witness};
 pub use run_dir::{MARKER_SIZE_MAX, Marker, RunDir};

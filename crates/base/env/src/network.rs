@@ -7,7 +7,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
-use crate::{Local, Role};
+use crate::{Local, Posted, ReplyTo, ReturnAddress, Role, Rt};
 
 /// The largest request or reply.
 pub const MESSAGE_SIZE_MAX: usize = 16 << 20;
@@ -177,12 +177,23 @@ pub trait Network {
     /// The wait may be endless, so callers set their own time limit. Requests may be lost,
     /// repeated, reordered, or delivered long after the future was dropped.
     fn call(&self, to: &Address, lane: Lane, request: Message) -> Local<'static, Result<Bytes, NetError>>;
+
+    /// The same, but the outcome is handed to an inbox, though never from within this call.
+    fn post(&self, rt: &Rt, to: &Address, lane: Lane, request: Message, back: ReturnAddress) -> Posted {
+        Posted::awaiting(rt, self.call(to, lane, request), back)
+    }
 }
 
 /// The receiving end of [`Network::call`].
 pub trait Service {
     /// The future is run to its end even if the peer has gone, unless the request is cancellable.
     fn handle(&self, request: Bytes) -> Local<'static, Message>;
+
+    /// Takes on a request that needs no task, and may answer it at once. Otherwise it gives `reply_to` back, and the
+    /// request is for [`handle`](Self::handle). A network need not ask.
+    fn take(&self, _request: &Bytes, reply_to: ReplyTo) -> Result<(), ReplyTo> {
+        Err(reply_to)
+    }
 
     /// Whether the request's future is to be dropped once its caller has stopped waiting.
     fn is_cancellable(&self, _request: &[u8]) -> bool {

@@ -133,6 +133,14 @@ impl Rt {
         }
     }
 
+    /// The same for code that can't wait. On a real machine `send` is called at once.
+    pub fn after_crossing_threads(&self, send: impl FnOnce() + 'static) {
+        match self.0.thread_delay() {
+            Some(delay) => self.spawn(delay.map(|()| send())),
+            None => send(),
+        }
+    }
+
     pub fn sleep(&self, duration: Duration) -> Local<'static, ()> {
         self.0.sleep_until(self.now() + duration)
     }

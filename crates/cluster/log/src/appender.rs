@@ -5,8 +5,8 @@
 use std::rc::{Rc, Weak};
 use std::time::Duration;
 
-use futures::FutureExt;
-use kelpie_peers::{Batched, Batcher, Batching, Call, Once, Peers, Reliable};
+use kelpie_env::Instant;
+use kelpie_peers::{Batched, Batcher, Batching, Caller, InFlight, Once, Outcome, Peers, Recipient, Reliable};
 use kelpie_types::{NodeId, Position};
 use smallvec::SmallVec;
 
@@ -30,16 +30,17 @@ pub(crate) struct Submission {
 }
 
 pub(crate) struct Appender {
-    peers: Peers,
+    caller: Rc<Caller<Sent>>,
     small: Rc<Batcher<Submission>>,
     large: Rc<Batcher<Submission>>,
 }
 
 impl Appender {
     pub fn start(peers: &Peers) -> Self {
+        let caller = Caller::new(peers);
         let [small, large] = [SMALL_MESSAGE_BYTES, MESSAGE_BYTES]
-            .map(|bytes| Batcher::start(peers.rt(), peers.clone(), Batching::by_load(bytes)));
-        Self { peers: peers.clone(), small, large }
+            .map(|bytes| Batcher::start(peers.rt(), caller.clone(), Batching::by_load(bytes)));
+        Self { caller, small, large }
     }
 
     /// The writer is told the outcome later, and never from within this call.
@@ -48,46 +49,61 @@ impl Appender {
         match errand {
             Errand::Commit if weight <= SMALL_MESSAGE_BYTES => self.small.submit(node, submission, weight),
             Errand::Commit => self.large.submit(node, submission, weight),
-            Errand::Copy => self.peers.rt().spawn(append(&self.peers, node, vec![submission], errand)),
+            Errand::Copy => append(&self.caller, node, vec![submission], errand, None),
         }
     }
 }
 
 impl Batched for Submission {
     type Key = NodeId;
-    type Sender = Peers;
+    type Sender = Rc<Caller<Sent>>;
 
-    fn send(peers: &Peers, node: NodeId, batch: Vec<Self>) -> impl Future<Output = ()> + 'static {
-        append(peers, node, batch, Errand::Commit)
+    fn send(caller: &Self::Sender, node: NodeId, batch: Vec<Self>, flight: InFlight<Self>) {
+        append(caller, node, batch, Errand::Commit, Some(flight));
     }
 }
 
 fn append(
-    peers: &Peers,
+    caller: &Rc<Caller<Sent>>,
     node: NodeId,
     batch: Vec<Submission>,
     errand: Errand,
-) -> impl Future<Output = ()> + use<> {
+    flight: Option<InFlight<Submission>>,
+) {
     let must_arrive = batch.iter().any(|submission| submission.must_arrive);
-    let drives = peers.log_drives();
-    let limit = APPEND_TIMEOUT + drives.allowance(node);
-    let (logs, receipts): (Vec<_>, Vec<_>) = batch.into_iter().map(Receipt::split).unzip();
-    let append = Append { logs, errand };
+    let limit = APPEND_TIMEOUT + caller.peers().log_drives().allowance(node);
+    let (logs, receipts) = batch.into_iter().map(Receipt::split).unzip();
+    let (append, peers) = (Append { logs, errand }, caller.peers().clone());
+    let sent = Sent { node, receipts, flight, began: peers.rt().now(), peers };
     // A limit that allows for a slow drive is too long to wait for a message that was lost.
-    let call = match must_arrive || limit > APPEND_TIMEOUT {
-        true => peers.call(node, append.with(Reliable(limit))).left_future(),
-        false => peers.call(node, append.with(Once(limit))).right_future(),
-    };
-    let (rt, began) = (peers.rt().clone(), peers.rt().now());
-    async move {
-        let mut replies = call.await.unwrap_or_default().into_iter();
-        drives.note_call(node, rt.now() - began);
-        for Receipt { writer, seat, positions, question } in receipts {
+    match must_arrive || limit > APPEND_TIMEOUT {
+        true => caller.send_reliably(node, append, Reliable(limit), sent),
+        false => caller.send(node, append, Once(limit), sent),
+    }
+}
+
+/// A message of appends that is unanswered.
+pub(crate) struct Sent {
+    node: NodeId,
+    receipts: SmallVec<[Receipt; 1]>,
+    flight: Option<InFlight<Submission>>,
+    peers: Peers,
+    began: Instant,
+}
+
+impl Recipient for Sent {
+    type Call = Append;
+
+    fn receive(self, outcome: Outcome<Append>) {
+        self.peers.log_drives().note_call(self.node, self.peers.rt().now() - self.began);
+        let mut replies = outcome.unwrap_or_default().into_iter();
+        for Receipt { writer, seat, positions, question } in self.receipts {
             let reply = replies.next();
             if let Some(writer) = writer.upgrade() {
                 writer.end_append(seat, &positions, question, reply);
             }
         }
+        self.flight.into_iter().for_each(InFlight::end);
     }
 }
 

@@ -5,12 +5,12 @@ use std::rc::{Rc, Weak};
 
 use bytes::Bytes;
 use kelpie_env::Signal;
-use kelpie_peers::{Batched, Batcher, Batching, Peers};
+use kelpie_peers::{Batched, Batcher, Batching, Caller, InFlight, Once, Outcome, Peers, Recipient};
 use kelpie_types::NodeId;
 
 use crate::consent::Consent;
 use crate::messages::{Authority, Confirm};
-use crate::writer::{Question, Shared};
+use crate::writer::{CONFIRM_TIMEOUT, Question, Shared};
 
 /// The most logs in one message, which keeps it under 100 KB.
 const BATCH_MAX: usize = 1024;
@@ -33,28 +33,40 @@ struct Entry {
 
 impl Batched for Entry {
     type Key = NodeId;
-    type Sender = Peers;
+    type Sender = Rc<Caller<Asked>>;
 
-    fn send(peers: &Peers, node: NodeId, batch: Vec<Self>) -> impl Future<Output = ()> + 'static {
+    fn send(caller: &Self::Sender, node: NodeId, batch: Vec<Self>, flight: InFlight<Self>) {
         let logs = batch.iter().map(|entry| entry.authority).collect();
         let consents = batch.iter().filter_map(|entry| entry.consent.clone()).collect();
         let confirm = Confirm { logs, direct: false, padding: Bytes::new(), consents };
-        let call = peers.call(node, confirm);
-        async move {
-            let mut replies = call.await.unwrap_or_default().into_iter();
-            for Entry { writer, authority, question, .. } in batch {
-                let reply = replies.next();
-                if let Some(writer) = writer.upgrade() {
-                    writer.end_question(authority.seat, question, reply);
-                }
+        caller.send(node, confirm, Once(CONFIRM_TIMEOUT), Asked { batch, flight });
+    }
+}
+
+/// A message of questions that is unanswered.
+struct Asked {
+    batch: Vec<Entry>,
+    flight: InFlight<Entry>,
+}
+
+impl Recipient for Asked {
+    type Call = Confirm;
+
+    fn receive(self, outcome: Outcome<Confirm>) {
+        let mut replies = outcome.unwrap_or_default().into_iter();
+        for Entry { writer, authority, question, .. } in self.batch {
+            let reply = replies.next();
+            if let Some(writer) = writer.upgrade() {
+                writer.end_question(authority.seat, question, reply);
             }
         }
+        self.flight.end();
     }
 }
 
 impl Confirmer {
     pub fn start(peers: &Peers) -> Rc<Self> {
-        let batcher = Batcher::start(peers.rt(), peers.clone(), Batching::by_load(BATCH_MAX));
+        let batcher = Batcher::start(peers.rt(), Caller::new(peers), Batching::by_load(BATCH_MAX));
         let confirmer = Rc::new(Self { batcher, queue: RefCell::default(), queued: Signal::default() });
         peers.rt().spawn(confirmer.clone().run());
         confirmer

@@ -1,6 +1,7 @@
 //! Keepers and nothing else, for races that a whole cluster seldom runs into.
 
 mod consent;
+mod short_path;
 mod undone;
 
 use std::rc::Rc;
@@ -33,6 +34,10 @@ struct Serving(Peers);
 impl Service for Serving {
     fn handle(&self, request: Bytes) -> Local<'static, Message> {
         self.0.handle(request)
+    }
+
+    fn take(&self, request: &Bytes, reply_to: kelpie_env::ReplyTo) -> Result<(), kelpie_env::ReplyTo> {
+        self.0.take(request, reply_to)
     }
 }
 

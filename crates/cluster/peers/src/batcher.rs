@@ -8,6 +8,7 @@ use std::collections::BTreeMap;
 use std::rc::Rc;
 use std::time::Duration;
 
+use futures::FutureExt;
 use kelpie_env::{Instant, Rt, Signal};
 
 /// When a queue's message is sent.
@@ -45,8 +46,33 @@ pub trait Batched: Sized + 'static {
     /// What sending needs.
     type Sender;
 
-    /// The future passes the answers on. It must not submit items before it is first polled.
-    fn send(sender: &Self::Sender, key: Self::Key, batch: Vec<Self>) -> impl Future<Output = ()> + 'static;
+    /// It must neither submit items nor end the `flight` before it returns.
+    fn send(sender: &Self::Sender, key: Self::Key, batch: Vec<Self>, flight: InFlight<Self>);
+}
+
+/// A message that is unanswered.
+#[must_use = "its queue waits for its end"]
+pub struct InFlight<T: Batched> {
+    batcher: Rc<Batcher<T>>,
+    key: T::Key,
+}
+
+impl<T: Batched> InFlight<T> {
+    pub fn end(self) {
+        let mut queues = self.batcher.queues.borrow_mut();
+        let queue = queues.get_mut(&self.key).expect("a queue stays while it has a message in flight");
+        queue.in_flight -= 1;
+        if !queue.waiting.is_empty() {
+            self.batcher.changed.notify();
+        } else if queue.in_flight == 0 {
+            queues.remove(&self.key);
+        }
+    }
+
+    /// Runs `call` in a task, and ends with it.
+    pub fn end_after(self, call: impl Future<Output = ()> + 'static) {
+        self.batcher.rt.clone().spawn(call.map(|()| self.end()));
+    }
 }
 
 /// It exists while it has something waiting or unanswered.
@@ -118,18 +144,12 @@ impl<T: Batched> Batcher<T> {
 
     fn send(self: &Rc<Self>, key: T::Key, queue: &mut Queue<T>) {
         (queue.weight, queue.in_flight) = (0, queue.in_flight + 1);
-        let (call, this) = (T::send(&self.sender, key, std::mem::take(&mut queue.waiting)), self.clone());
-        self.rt.spawn(async move {
-            call.await;
-            let mut queues = this.queues.borrow_mut();
-            let queue = queues.get_mut(&key).expect("a queue stays while it has a message in flight");
-            queue.in_flight -= 1;
-            if !queue.waiting.is_empty() {
-                this.changed.notify();
-            } else if queue.in_flight == 0 {
-                queues.remove(&key);
-            }
-        });
+        T::send(
+            &self.sender,
+            key,
+            std::mem::take(&mut queue.waiting),
+            InFlight { batcher: self.clone(), key },
+        );
     }
 }
 
@@ -151,13 +171,9 @@ mod tests {
         type Key = ();
         type Sender = (Rt, Instant, Sent);
 
-        fn send(
-            (rt, began, sent): &Self::Sender,
-            (): (),
-            batch: Vec<Self>,
-        ) -> impl Future<Output = ()> + 'static {
+        fn send((rt, began, sent): &Self::Sender, (): (), batch: Vec<Self>, flight: InFlight<Self>) {
             sent.borrow_mut().push(((rt.now() - *began).as_millis(), batch.iter().map(|it| it.0).collect()));
-            rt.sleep(ROUND_TRIP)
+            flight.end_after(rt.sleep(ROUND_TRIP));
         }
     }
 

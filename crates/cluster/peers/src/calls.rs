@@ -53,7 +53,7 @@ impl Peers {
         let is_telling = request.may_be_relayed() || !self.is_relayed(to);
         let timing = is_telling.then(|| self.0.timing.begin_call(to, C::KIND));
         self.notice_kind(C::KIND as u8);
-        let queue = queue_of(to, &request);
+        let queue = queue_of(to, C::KIND, request.lane());
         let reply = if to == self.me() {
             self.call_myself(request).left_future()
         } else {
@@ -110,7 +110,7 @@ impl Peers {
     }
 
     async fn call_until_answered<C: Call>(&self, to: NodeId, request: C, limit: Limit) -> Outcome<C> {
-        let queue = queue_of(to, &request);
+        let queue = queue_of(to, C::KIND, request.lane());
         if to == self.me() {
             return self.wait(to, queue, limit, self.call_myself(request)).await;
         }

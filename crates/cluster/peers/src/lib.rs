@@ -3,6 +3,7 @@
 //! Every message carries its sender's era and epoch, which is how a node learns that it is behind, and how it keeps
 //! apart from another history.
 //! A call is made by its kind's `policy`, and `sending` and `serving` are its two ends. `timing` judges who is late.
+//! Appends and confirmations take a short path, from a `caller` to a `responder`.
 //! A call that the network has lost is sent again (`resending`).
 //! Where only the link between two nodes is broken, their calls find a way round it (`detours`).
 
@@ -10,6 +11,7 @@ mod admission;
 mod batcher;
 mod batches;
 mod by_disk;
+mod caller;
 mod calls;
 mod detours;
 mod egress;
@@ -20,6 +22,7 @@ mod policy;
 mod reachability;
 mod reply_memory;
 mod resending;
+mod responder;
 mod sending;
 mod serving;
 mod sibling;
@@ -31,8 +34,9 @@ use std::rc::Rc;
 use std::sync::Arc;
 
 use admission::Admission;
-pub use batcher::{Batched, Batcher, Batching};
-pub use calls::CallError;
+pub use batcher::{Batched, Batcher, Batching, InFlight};
+pub use caller::{Caller, Recipient};
+pub use calls::{CallError, Outcome};
 use detours::Detours;
 pub use egress::{Egress, Permit, Transfer};
 pub use envelope::{Call, Handling, Kind};
@@ -46,6 +50,7 @@ pub use policy::{
 pub use reachability::Reachability;
 use reply_memory::ReplyMemory;
 use resending::LongCalls;
+pub use responder::Responder;
 use serving::Handlers;
 pub use sibling::Sibling;
 use sibling::Siblings;

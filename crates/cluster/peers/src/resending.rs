@@ -11,7 +11,7 @@ use std::time::Duration;
 
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
-use kelpie_env::{NetError, race};
+use kelpie_env::{Instant, NetError, race};
 use kelpie_types::{Map, NodeId};
 use serde::{Deserialize, Serialize};
 
@@ -116,9 +116,9 @@ impl Peers {
     }
 
     /// Ends once the node says that it isn't working on a call that is still unanswered, or its way is broken.
-    pub(crate) async fn until_lost(&self, route: Route, call: LongCall) {
+    pub(crate) async fn until_lost(&self, route: Route, call: LongCall, sent_at: Instant) {
         let mut interval = INQUIRY_INTERVAL_MIN;
-        self.outwait(route.to, interval).await;
+        self.outwait(route.to, sent_at + interval - self.rt().now()).await;
         loop {
             interval = (interval * 2).min(INQUIRY_INTERVAL_MAX);
             let limit = interval + self.slack_for(route.to);
@@ -140,14 +140,29 @@ impl Peers {
 
     /// Sends a long call, and again whenever it turns out to have been lost. The wait has no limit.
     pub(crate) async fn send_until_answered<C: Call>(&self, to: NodeId, request: &C) -> Outcome<C> {
-        let mut way = self.way_for(to, request);
-        let call = self.0.long_calls.next_id();
-        let mut resets = 0;
+        let (way, call) = (self.way_for(to, request), self.0.long_calls.next_id());
+        let first = self.send(way.clone(), to, request, Some(call));
+        self.resend_if_lost(way, to, request, (call, self.rt().now()), first).await
+    }
+
+    /// The same, for one that has been sent once, by that way and at that time.
+    pub(crate) async fn resend_if_lost<C: Call>(
+        &self,
+        mut way: Way,
+        to: NodeId,
+        request: &C,
+        (call, sent_at): (CallId, Instant),
+        first: impl Future<Output = Outcome<C>>,
+    ) -> Outcome<C> {
+        let (mut first, mut resets) = (Some(first), 0);
         loop {
-            let answered = async { Some(self.send(way.clone(), to, request, Some(call)).await) };
+            let (answered, sent_at) = match first.take() {
+                Some(first) => (first.left_future(), sent_at),
+                None => (self.send(way.clone(), to, request, Some(call)).right_future(), self.rt().now()),
+            };
             let route = Route { to, way: way.clone(), lane: request.lane() };
-            let lost = self.until_lost(route, (self.me(), call)).map(|()| None);
-            let outcome = race(answered, Box::pin(lost)).await;
+            let lost = self.until_lost(route, (self.me(), call), sent_at).map(|()| None);
+            let outcome = race(answered.map(Some), Box::pin(lost)).await;
             match outcome {
                 Some(Err(CallError::Net(NetError::Unreachable))) if resets < RESETS_MAX => resets += 1,
                 // The queue may be the caller's own. Giving up would cancel that, and the next try would fill it again.

@@ -4,7 +4,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use kelpie_env::{Address, Lane, Local, Message, NetError};
+use kelpie_env::{Address, Instant, Lane, Local, Message, NetError, Posted, ReturnAddress};
 use kelpie_epoch::View;
 use kelpie_types::{EpochId, Lineage, NodeId, codec};
 
@@ -44,29 +44,65 @@ impl Peers {
         };
         let call = address.map(|address| self.transmit(&address, lane, Message(parts)));
         let this = self.clone();
-        async move {
-            let bytes = call.ok_or(absent)?.await?;
-            if let Some(asked_at) = timed_from {
-                this.0.timing.note_round_trip(to, asked_at, this.rt().now());
-            }
-            match codec::decode_shared::<Result<(EpochId, C::Reply), Rejection>>(&bytes) {
-                Ok(Ok((epoch, reply))) => {
-                    this.catch_up();
-                    this.notice_epoch(epoch, to);
-                    let is_known = this.view().lineage(epoch).is_same_history();
-                    // Boxed, since every call would otherwise carry this rare wait's state.
-                    let counts = is_known || Box::pin(this.is_of_this_history(epoch)).await;
-                    let counts = counts
-                        && !this.0.membership.disputes(epoch)
-                        && !this.is_unsafe_reply(C::KIND, epoch.number);
-                    if counts { Ok(reply) } else { Err(NetError::Unreachable.into()) }
-                }
-                Ok(Err(Rejection::WrongNode)) => Err(absent),
-                Ok(Err(Rejection::Busy)) => Err(CallError::Busy),
-                Ok(Err(Rejection::NoWay)) => Err(NetError::Unreachable.into()),
-                Ok(Err(Rejection::Unreadable)) | Err(_) => Err(CallError::Rejected),
-            }
+        async move { this.open_reply::<C>(to, call.ok_or(absent)?.await?, timed_from, absent).await }
+    }
+
+    /// The same on the short path, to a member at its listed address.
+    pub(crate) fn post<C: Call>(
+        &self,
+        to: NodeId,
+        lane: Lane,
+        request: &C,
+        id: Option<CallId>,
+        back: ReturnAddress,
+    ) -> Posted {
+        self.count_call(C::KIND);
+        let header = Header { call: id, ..self.header(C::KIND, to) };
+        let (message, view) = (Message(codec::encode_in_parts(&(header, request))), self.view());
+        self.count_bytes(message.size());
+        let address = &view.member(to).expect("only a member is called this way").address;
+        self.0.network.post(self.rt(), address, lane, message, back)
+    }
+
+    /// `absent` is what it means if another node has answered.
+    pub(crate) async fn open_reply<C: Call>(
+        &self,
+        from: NodeId,
+        bytes: Bytes,
+        timed_from: Option<Instant>,
+        absent: CallError,
+    ) -> Outcome<C> {
+        if let Some(asked_at) = timed_from {
+            self.0.timing.note_round_trip(from, asked_at, self.rt().now());
         }
+        match codec::decode_shared::<Result<(EpochId, C::Reply), Rejection>>(&bytes) {
+            Ok(Ok((epoch, reply))) => {
+                self.catch_up();
+                self.notice_epoch(epoch, from);
+                let is_known = self.view().lineage(epoch).is_same_history();
+                // Boxed, since every call would otherwise carry this rare wait's state.
+                let counts = is_known || Box::pin(self.is_of_this_history(epoch)).await;
+                let counts = counts && self.may_trust(C::KIND, epoch);
+                if counts { Ok(reply) } else { Err(NetError::Unreachable.into()) }
+            }
+            Ok(Err(Rejection::WrongNode)) => Err(absent),
+            Ok(Err(Rejection::Busy)) => Err(CallError::Busy),
+            Ok(Err(Rejection::NoWay)) => Err(NetError::Unreachable.into()),
+            Ok(Err(Rejection::Unreadable)) | Err(_) => Err(CallError::Rejected),
+        }
+    }
+
+    /// A reply that [`open_reply`](Self::open_reply) would give without waiting. All else is left to that.
+    pub(crate) fn open_plain_reply<C: Call>(&self, from: NodeId, bytes: &Bytes) -> Option<C::Reply> {
+        let (epoch, reply) = codec::decode_shared::<Result<(EpochId, _), Rejection>>(bytes).ok()?.ok()?;
+        self.catch_up();
+        let counts = self.view().lineage(epoch).is_same_history() && self.may_trust(C::KIND, epoch);
+        counts.then(|| self.notice_epoch(epoch, from)).map(|()| reply)
+    }
+
+    /// Of a reply that was made in this node's history.
+    fn may_trust(&self, kind: Kind, epoch: EpochId) -> bool {
+        !self.0.membership.disputes(epoch) && !self.is_unsafe_reply(kind, epoch.number)
     }
 
     fn header(&self, kind: Kind, to: NodeId) -> Header {

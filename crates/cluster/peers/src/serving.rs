@@ -16,6 +16,8 @@ use crate::detours::Way;
 use crate::envelope::{self, Header, Rejection};
 use crate::inquiries::Route;
 use crate::reply_memory::LONG_REPLY_BYTES;
+use crate::responder::{Direct, DirectHandler, DirectWireHandler};
+use crate::sibling::WayBack;
 use crate::{Call, CallError, Handling, Kind, Peers};
 
 /// How long a relay waits for the node that it passes a call to. The slowest calls are given a minute.
@@ -32,6 +34,14 @@ struct Handler {
     /// The same, wrapped in the codec.
     wire: WireHandler,
     handling: Handling,
+    /// Present if the kind is served without a task.
+    direct: Option<Direct>,
+}
+
+/// Why a request isn't carried out, or not yet.
+pub(crate) enum Obstacle {
+    Refused(Rejection),
+    UnknownEra(EpochId),
 }
 
 /// By the byte of their [`Kind`].
@@ -49,6 +59,19 @@ impl Handlers {
 
     pub fn wire(&self, kind: u8) -> Option<WireHandler> {
         self.0.borrow().get(&kind).map(|handler| handler.wire.clone())
+    }
+
+    pub fn set_direct(&self, kind: Kind, direct: Direct) {
+        self.0.borrow_mut().get_mut(&(kind as u8)).expect("it is served with a task too").direct =
+            Some(direct);
+    }
+
+    pub fn direct<C: Call>(&self) -> Option<DirectHandler<C>> {
+        self.0.borrow().get(&(C::KIND as u8))?.direct.as_ref()?.typed.downcast_ref().cloned()
+    }
+
+    pub fn direct_wire(&self, kind: u8) -> Option<DirectWireHandler> {
+        Some(self.0.borrow().get(&kind)?.direct.as_ref()?.wire.clone())
     }
 }
 
@@ -100,7 +123,7 @@ impl Peers {
                 reservation.attach_to(encode(inner(from, request).await))
             })
         });
-        let handler = Handler { typed: Box::new(typed), wire, handling: C::HANDLING };
+        let handler = Handler { typed: Box::new(typed), wire, handling: C::HANDLING, direct: None };
         self.0.handlers.0.borrow_mut().insert(C::KIND as u8, handler);
     }
 
@@ -115,36 +138,32 @@ impl Peers {
         kind == Kind::Relay as u8 || self.handling(kind) == Handling::Cancellable
     }
 
-    /// Answers a request from the network.
-    pub fn handle(&self, request: Bytes) -> Local<'static, Message> {
-        let Ok((header, body)) = codec::decode_prefix::<Header>(&request) else {
-            return envelope::reject(Rejection::Unreadable);
+    /// Checks who a request is from and for, and of what epoch. Gives its header and its body.
+    pub(crate) fn screen<'a>(&self, request: &'a [u8]) -> Result<(Header, &'a [u8]), Obstacle> {
+        let Ok((header, body)) = codec::decode_prefix::<Header>(request) else {
+            return Err(Obstacle::Refused(Rejection::Unreadable));
         };
         self.catch_up();
         let view = self.view();
         if !header.cluster.matches(view.cluster) || header.to != self.me() {
-            return envelope::reject(Rejection::WrongNode);
+            return Err(Obstacle::Refused(Rejection::WrongNode));
         }
         // It would take over logs whose records it can't read.
         if header.newest_format < view.format {
-            return envelope::reject(Rejection::Unreadable);
+            return Err(Obstacle::Refused(Rejection::Unreadable));
         }
         // Nodes that were given up together may have gone on with logs of their own, and not yet heard of it.
         // And one whose name is another's now takes that one's reservations for its own, until it hears of that.
         if view.barred.contains(&header.from) || view.is_replaced(header.from) {
-            return envelope::reject(Rejection::WrongNode);
+            return Err(Obstacle::Refused(Rejection::WrongNode));
         }
         self.notice_epoch(header.epoch, header.from);
         // Held like those of an era that is only new, these would fill the lane that the voters' probes need.
         if self.0.membership.disputes(header.epoch) {
-            return envelope::reject(Rejection::WrongNode);
+            return Err(Obstacle::Refused(Rejection::WrongNode));
         }
         if !view.lineage(header.epoch).is_same_history() {
-            let this = self.clone();
-            return Box::pin(async move {
-                let is_adopted = this.is_of_this_history(header.epoch).await;
-                if is_adopted { this.handle(request) } else { envelope::reject(Rejection::WrongNode) }.await
-            });
+            return Err(Obstacle::UnknownEra(header.epoch));
         }
         let replaces_blocks = [Kind::Merge as u8, Kind::Free as u8].contains(&header.kind);
         if self.0.membership.is_contested()
@@ -152,9 +171,26 @@ impl Peers {
             || self.is_unsafe_request(header.kind, header.epoch.number)
             || (replaces_blocks && self.is_fenced_off(header.epoch.number))
         {
-            return envelope::reject(Rejection::Busy);
+            return Err(Obstacle::Refused(Rejection::Busy));
         }
         self.notice_kind(header.kind);
+        Ok((header, body))
+    }
+
+    /// Answers a request from the network.
+    pub fn handle(&self, request: Bytes) -> Local<'static, Message> {
+        let (header, body) = match self.screen(&request) {
+            Ok(parts) => parts,
+            Err(Obstacle::Refused(why)) => return envelope::reject(why),
+            Err(Obstacle::UnknownEra(epoch)) => {
+                let this = self.clone();
+                return Box::pin(async move {
+                    let is_adopted = this.is_of_this_history(epoch).await;
+                    if is_adopted { this.handle(request) } else { envelope::reject(Rejection::WrongNode) }
+                        .await
+                });
+            }
+        };
         if header.kind == Kind::Relay as u8 {
             self.count_relay();
             return self.relay(request.slice_ref(body));
@@ -208,7 +244,8 @@ impl Peers {
             // It holds room in this node's lane, and a full lane can't hear that the caller has given up.
             let lost = async {
                 let Some(call) = header.call else { return std::future::pending().await };
-                this.until_lost(Route { to: header.to, way: Way::Listed, lane }, (header.from, call)).await;
+                let route = Route { to: header.to, way: Way::Listed, lane };
+                this.until_lost(route, (header.from, call), this.rt().now()).await;
                 None
             };
             match race(call.map(Result::ok), race(given_up, lost)).await {
@@ -225,19 +262,23 @@ impl Peers {
         [Kind::Ask as u8, Kind::AskWithEnd as u8].contains(&kind) && self.0.membership.holds_up_takeovers()
     }
 
+    /// While it is contested, its own keeper's answer would be as stale for it as for anybody else. Its report says why
+    /// it waits.
+    pub(crate) fn takes_own_call(&self, kind: Kind) -> bool {
+        (kind == Kind::Report || !self.is_contested()) && !self.holds_up(kind as u8)
+    }
+
     pub(crate) fn call_myself<C: Call>(&self, request: C) -> impl Future<Output = Outcome<C>> + use<C> {
         let (sender, receiver) = oneshot::channel();
         let mut task = None;
         let me = self.me();
         let work: Option<Local<()>> = match (self.0.handlers.typed::<C>(), self.sibling_for(C::KIND as u8)) {
-            // Its own keeper's answer would be as stale for it as for anybody else. Its report says why it waits.
-            _ if C::KIND != Kind::Report && self.is_contested() => None,
-            _ if self.holds_up(C::KIND as u8) => None,
+            _ if !self.takes_own_call(C::KIND) => None,
             (Some(handler), _) => {
                 Some(Box::pin(async move { drop(sender.send(handler(me, request).await)) }))
             }
-            (None, Some(sibling)) if sibling.takes_unencoded::<C>() => {
-                sibling.post_unencoded(request, sender);
+            (None, Some(sibling)) if let Some(thread) = sibling.own_thread() => {
+                thread.post(request, WayBack::Task(sender));
                 None
             }
             (None, Some(sibling)) => {

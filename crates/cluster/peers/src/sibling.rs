@@ -7,14 +7,43 @@ use std::rc::Rc;
 use std::sync::Arc;
 
 use bytes::Bytes;
+use futures::FutureExt;
 use kelpie_env::{Local, Message, Remote, Role};
 use kelpie_types::{Map, NodeId};
-use tokio::sync::oneshot;
+use tokio::sync::{mpsc, oneshot};
 
-use crate::{Call, Handling, Peers};
+use crate::{Call, Handling, Peers, Responder};
 
 /// Hides that the call is `Send`, which not all are.
-type PostUnencoded<C> = fn(&Remote<Peers>, C, oneshot::Sender<<C as Call>::Reply>);
+type PostUnencoded<C> = fn(&Remote<Peers>, C, WayBack<C>);
+
+/// Another of this node's threads, which takes calls of this kind as they are.
+pub(crate) struct OwnThread<C: Call> {
+    peers: Remote<Peers>,
+    post: PostUnencoded<C>,
+}
+
+impl<C: Call> OwnThread<C> {
+    pub fn post(&self, request: C, back: WayBack<C>) {
+        (self.post)(&self.peers, request, back);
+    }
+}
+
+/// How the reply to such a call gets to the thread that made it.
+pub(crate) enum WayBack<C: Call> {
+    Task(oneshot::Sender<C::Reply>),
+    /// With the call's ticket.
+    Caller(mpsc::UnboundedSender<(u64, C::Reply)>, u64),
+}
+
+impl<C: Call> WayBack<C> {
+    pub fn send(self, reply: C::Reply) {
+        match self {
+            Self::Task(task) => drop(task.send(reply)),
+            Self::Caller(caller, ticket) => drop(caller.send((ticket, reply))),
+        }
+    }
+}
 
 /// The kinds of call that another thread serves, and the way there.
 #[derive(Clone)]
@@ -42,29 +71,25 @@ impl Sibling {
     /// Has this node's own calls of this kind go as they are, which spares copying their data.
     pub fn unencoded<C: Call<Reply: Send> + Send>(mut self) -> Self {
         assert!(C::HANDLING == Handling::Short, "nothing would limit or cancel a long call");
-        let post: PostUnencoded<C> = |peers, request, sender| {
+        let post: PostUnencoded<C> = |peers, request, back| {
             peers.post(|peers| {
                 peers.catch_up();
-                let handler = peers.0.handlers.typed::<C>().expect("it has said that it serves this kind");
-                let (work, rt) = (handler(peers.me(), request), peers.rt().clone());
-                peers.rt().spawn(async move {
-                    let reply = work.await;
-                    rt.cross_threads().await;
-                    drop(sender.send(reply));
-                });
+                let (handlers, responder) = (&peers.0.handlers, Responder::for_other_thread(peers, back));
+                if let Some(handler) = handlers.direct::<C>() {
+                    return handler(peers.me(), request, responder);
+                }
+                let handler = handlers.typed::<C>().expect("it has said that it serves this kind");
+                peers.rt().spawn(handler(peers.me(), request).map(|reply| responder.send(reply)));
             });
         };
         self.unencoded.insert(C::KIND as u8, Arc::new(post));
         self
     }
 
-    pub(crate) fn takes_unencoded<C: Call>(&self) -> bool {
-        self.unencoded.contains_key(&(C::KIND as u8))
-    }
-
-    pub(crate) fn post_unencoded<C: Call>(&self, request: C, sender: oneshot::Sender<C::Reply>) {
-        let post = self.unencoded[&(C::KIND as u8)].downcast_ref::<PostUnencoded<C>>();
-        post.expect("a kind has one type")(&self.peers, request, sender);
+    /// `None` unless it takes the kind [unencoded](Self::unencoded).
+    pub(crate) fn own_thread<C: Call>(&self) -> Option<OwnThread<C>> {
+        let post = self.unencoded.get(&(C::KIND as u8))?.downcast_ref().expect("a kind has one type");
+        Some(OwnThread { peers: self.peers.clone(), post: *post })
     }
 }
 
@@ -87,6 +112,11 @@ impl Peers {
     pub fn meet(&self, sibling: Sibling) {
         let earlier = self.0.siblings.0.borrow_mut().insert(sibling.role, Rc::new(sibling));
         assert!(earlier.is_none(), "a role has one thread");
+    }
+
+    /// The other thread that this node's own calls of the kind go to, if they go there as they are.
+    pub(crate) fn own_thread_for<C: Call>(&self) -> Option<OwnThread<C>> {
+        self.sibling_for(C::KIND as u8).filter(|_| self.0.handlers.typed::<C>().is_none())?.own_thread()
     }
 
     /// The node's thread comes first, since it routes the kinds that several serve.

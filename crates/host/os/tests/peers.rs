@@ -9,7 +9,10 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::FutureExt;
 use futures::future::{join_all, try_join_all};
-use kelpie_env::{Address, Lane, Local, MESSAGE_SIZE_MAX, Message, NetError, Network, Rt, Service, Signal};
+use kelpie_env::{
+    Address, Inbox, Lane, Local, MESSAGE_SIZE_MAX, Message, NetError, Network, Posted, ReplyTo,
+    ReturnAddress, Rt, Service, Signal,
+};
 use kelpie_os::{BindError, Destination, Keyring, PeerListener, PeerNetwork, Secret, frame, run};
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
@@ -20,11 +23,16 @@ const MIB: usize = 1 << 20;
 const GATED: u8 = b'!';
 /// One that starts with this is cancellable, and never answered.
 const ENDLESS: u8 = b'?';
+/// One that starts with this takes no task, and is answered as it is read.
+const AT_ONCE: u8 = b'=';
+/// Nor does one with this, which is answered when the test says so.
+const HELD: u8 = b'#';
 const OVERSIZED_REPLY: &str = "say too much";
 
 #[derive(Default)]
 struct State {
     seen: RefCell<Vec<Bytes>>,
+    held: RefCell<Vec<ReplyTo>>,
     gate_open: Cell<bool>,
     cancelled: Cell<usize>,
     changed: Signal,
@@ -43,6 +51,16 @@ impl Drop for Unfinished {
 }
 
 impl Service for Echo {
+    fn take(&self, request: &Bytes, reply_to: ReplyTo) -> Result<(), ReplyTo> {
+        match request.first() {
+            Some(&AT_ONCE) => reply_to.send(request.clone().into()),
+            Some(&HELD) => self.0.held.borrow_mut().push(reply_to),
+            _ => return Err(reply_to),
+        }
+        self.0.changed.notify();
+        Ok(())
+    }
+
     fn is_cancellable(&self, request: &[u8]) -> bool {
         request.first() == Some(&ENDLESS)
     }
@@ -529,5 +547,96 @@ fn a_closed_connection_cancels_its_calls() {
         assert_eq!(state.cancelled.get(), 0);
         drop(stream);
         state.changed.until(|| (state.cancelled.get() == 1).then_some(())).await;
+    });
+}
+
+/// Posts calls, and keeps their outcomes by ticket.
+struct Poster {
+    pair: Pair,
+    posted: RefCell<Vec<Posted>>,
+    outcomes: RefCell<Vec<(u64, Result<Bytes, NetError>)>>,
+    /// So many more outcomes each have it post another call.
+    follow_ups: Cell<usize>,
+}
+
+impl Poster {
+    fn new(pair: Pair) -> Rc<Self> {
+        Rc::new(Self {
+            pair,
+            posted: RefCell::default(),
+            outcomes: RefCell::default(),
+            follow_ups: Cell::new(0),
+        })
+    }
+
+    fn post(self: &Rc<Self>, request: impl Into<Message>) {
+        let Pair { rt, network, .. } = &self.pair;
+        let back = ReturnAddress { inbox: self.clone(), ticket: self.posted.borrow().len() as u64 };
+        let posted = network.post(rt, &self.pair.to(), Lane::Guest, request.into(), back);
+        self.posted.borrow_mut().push(posted);
+    }
+
+    async fn outcomes(&self, count: usize) -> Vec<(u64, Result<Bytes, NetError>)> {
+        self.pair.state.changed.until(|| (self.outcomes.borrow().len() >= count).then_some(())).await;
+        self.outcomes.take()
+    }
+}
+
+impl Inbox for Poster {
+    fn deliver(self: Rc<Self>, ticket: u64, outcome: Result<Bytes, NetError>) {
+        self.outcomes.borrow_mut().push((ticket, outcome));
+        self.pair.state.changed.notify();
+        if let Some(left) = self.follow_ups.get().checked_sub(1) {
+            self.follow_ups.set(left);
+            self.post("=next");
+        }
+    }
+}
+
+#[test]
+fn an_inbox_may_post_again_and_a_shared_connection_serves_until_there_is_a_dedicated_one() {
+    run(async |rt| {
+        let poster = Poster::new(Pair::new(&rt));
+        poster.follow_ups.set(2999);
+        poster.post("=next");
+        assert!(poster.outcomes(3000).await.into_iter().eq((0..3000).map(|it| (it, Ok("=next".into())))));
+        let posted = poster.posted.take();
+        assert!(matches!(posted[..], [Posted::Awaited(_), .., Posted::Queued(..)]));
+    });
+}
+
+#[test]
+fn requests_without_tasks_fill_their_lane_like_any_others() {
+    run(async |rt| {
+        let poster = Poster::new(Pair::new(&rt));
+        let state = &poster.pair.state;
+        poster.pair.dedicate(Lane::Guest).await;
+        (0..24).for_each(|_| poster.post(vec![HELD; MIB]));
+        for _ in 0..3 {
+            state.changed.until(|| (state.held.borrow().len() >= 8).then_some(())).await;
+            rt.sleep(Duration::from_millis(50)).await;
+            assert_eq!((state.held.borrow().len(), poster.outcomes.borrow().len()), (8, 0));
+            state.held.take().into_iter().for_each(|reply_to| reply_to.send("done".into()));
+            assert!(poster.outcomes(8).await.iter().all(|(_, outcome)| *outcome == Ok("done".into())));
+        }
+    });
+}
+
+#[test]
+fn a_posted_call_is_withdrawn_when_dropped_and_fails_with_its_connection() {
+    run(async |rt| {
+        let poster = Poster::new(Pair::new(&rt));
+        let state = &poster.pair.state;
+        poster.pair.dedicate(Lane::Guest).await;
+        poster.post("#unanswered");
+        poster.post("#withdrawn");
+        drop(poster.posted.borrow_mut().pop());
+        poster.post(vec![0; MESSAGE_SIZE_MAX + 1]);
+        assert_eq!(poster.outcomes(1).await, [(1, Err(NetError::TooLarge))]);
+        poster.post("=last");
+        assert_eq!(poster.outcomes(1).await, [(2, Ok("=last".into()))]);
+        assert_eq!(state.held.borrow().len(), 1);
+        poster.pair.secret.replace(&[Secret::generate()]);
+        assert_eq!(poster.outcomes(1).await, [(0, Err(NetError::Unreachable))]);
     });
 }

@@ -231,12 +231,26 @@ impl Wal {
 
     /// Ends when all that was queued before this call is durable. If the drive fails, the node halts.
     pub fn sync(&self) -> impl Future<Output = ()> + 'static + use<> {
-        let wal = self.clone();
-        let wanted = if broken(Rule::SkipLogSync) { 0 } else { wal.shared.state.borrow().queue.taken() };
+        let (wal, wanted) = (self.clone(), self.queued());
         async move {
             let shared = &wal.shared;
             shared.committed.until(|| (shared.state.borrow().queue.durable() >= wanted).then_some(())).await;
         }
+    }
+
+    /// How many operations have been queued since the files were opened. A [`sync`](Self::sync) waits for so many.
+    pub fn queued(&self) -> u64 {
+        if broken(Rule::SkipLogSync) { 0 } else { self.shared.state.borrow().queue.taken() }
+    }
+
+    /// How many of those are durable.
+    pub fn durable(&self) -> u64 {
+        self.shared.state.borrow().queue.durable()
+    }
+
+    /// The same, as soon as it is more than `count`.
+    pub async fn durable_beyond(&self, count: u64) -> u64 {
+        self.shared.committed.until(|| Some(self.durable()).filter(|&durable| durable > count)).await
     }
 
     /// The entry's body, counting operations that are only queued.

@@ -8,13 +8,15 @@ use std::rc::Rc;
 
 use bytes::Bytes;
 use kelpie_env::{
-    Bound, Lane, MESSAGE_OVERHEAD, NetError, REQUEST_OVERHEAD, Role, Runtime, Service, Signal, race,
+    Bound, Lane, MESSAGE_OVERHEAD, Message, NetError, Outlet, REQUEST_OVERHEAD, ReplyTo, Role, Runtime,
+    Service, Signal, race,
 };
 use rustc_hash::FxHashMap;
 use tokio::sync::{Semaphore, SemaphorePermit};
 
 use crate::link::Connection;
 use crate::process::Running;
+use crate::promise::Promise;
 
 /// One process's incoming calls.
 #[derive(Default)]
@@ -39,6 +41,15 @@ pub(crate) struct Arrival {
     lane: Rc<Semaphore>,
     role: Role,
     work: u32,
+}
+
+/// The way back for one request.
+struct Promised(Rc<Promise<Message>>);
+
+impl Outlet for Promised {
+    fn reply(&self, _: u64, _: usize, reply: Message) {
+        self.0.keep(reply);
+    }
 }
 
 impl Server {
@@ -101,7 +112,12 @@ impl Running {
             };
             race(async { Some(service.handle(request).await) }, cancelled).await?
         } else {
-            service.handle(request).await
+            let (promise, reply) = Promise::new();
+            let outlet = Rc::new(Promised(promise));
+            match service.take(&request, ReplyTo { outlet, call: 0, request_size: request.len() }) {
+                Ok(()) => reply.await,
+                Err(_) => service.handle(request).await,
+            }
         };
         let reply = reply.joined();
         if reply.len() > self.bounds().message_bytes {

@@ -109,7 +109,8 @@ impl Batched for StagedCopy {
         peers: &Peers,
         (lane, node, epoch): Self::Key,
         batch: Vec<Self>,
-    ) -> impl Future<Output = ()> + 'static {
+        flight: kelpie_peers::InFlight<Self>,
+    ) {
         let (stores, sent_at) = (peers.stores(), peers.rt().now());
         let objects = batch.iter().map(|Self(staging)| staging.to_send());
         let call = if peers.view().allows(Feature::BlockRuns) {
@@ -118,7 +119,7 @@ impl Batched for StagedCopy {
             let changes = objects.map(|object| Rc::new(object.into())).collect();
             peers.call(node, Stage { epoch, lane, changes }).right_future()
         };
-        async move {
+        flight.end_after(async move {
             let reply = call.await;
             match reply {
                 Ok(Ok(())) => stores.note_stored(node, sent_at),
@@ -126,6 +127,6 @@ impl Batched for StagedCopy {
                 Err(_) => stores.suspect(node),
             }
             batch.iter().for_each(|Self(staging)| staging.note_answer(node, reply == Ok(Ok(()))));
-        }
+        });
     }
 }

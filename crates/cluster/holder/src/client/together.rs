@@ -8,7 +8,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use kelpie_env::Pacer;
-use kelpie_peers::{Batched, Batcher, Batching, Call, Peers, Transfer, Untimed};
+use kelpie_peers::{Batched, Batcher, Batching, Call, InFlight, Peers, Transfer, Untimed};
 use kelpie_store::Space;
 use kelpie_types::{Change, NodeId};
 use tokio::sync::oneshot;
@@ -42,12 +42,8 @@ impl Batched for Part {
     type Key = (NodeId, u64);
     type Sender = Rc<PacedSender>;
 
-    fn send(
-        sender: &Self::Sender,
-        (node, epoch): Self::Key,
-        parts: Vec<Self>,
-    ) -> impl Future<Output = ()> + 'static {
-        sender.clone().send(node, epoch, parts)
+    fn send(sender: &Self::Sender, (node, epoch): Self::Key, parts: Vec<Self>, flight: InFlight<Self>) {
+        flight.end_after(sender.clone().send(node, epoch, parts));
     }
 }
 

@@ -11,10 +11,7 @@ use kelpie_types::{LogId, NodeId};
 use super::Keeper;
 use super::kept::Kept;
 use crate::claim::Claim;
-use crate::messages::{
-    Append, Ask, AskWithEnd, Authority, Brief, Confirm, Dismiss, Errand, Holdings, Install, LogRecords,
-    Refusal, Standing,
-};
+use crate::messages::{Ask, AskWithEnd, Authority, Brief, Dismiss, Holdings, Install, Refusal, Standing};
 use crate::record::Generation;
 use crate::roster::{Roster, Seat};
 
@@ -125,16 +122,6 @@ impl Keeper {
         Ok(action(kept))
     }
 
-    /// This needs no sync. A fence shows in memory before it is answered, and so before it counts.
-    pub(super) async fn confirm(self: Rc<Self>, _: NodeId, confirm: Confirm) -> Vec<Result<(), Refusal>> {
-        let mut consents = confirm.consents.into_iter();
-        let answer = |authority| {
-            let consent = consents.next();
-            self.obey(authority, |kept| consent.into_iter().for_each(|it| kept.give_consent(it)))
-        };
-        confirm.logs.into_iter().map(answer).collect()
-    }
-
     pub(super) async fn brief(self: Rc<Self>, from: NodeId, brief: Brief) -> Result<(), Refusal> {
         let Brief { authority, roster, mark, optional_move } = brief;
         if !self.make_room_for_brief(authority.log, mark.as_ref()).await {
@@ -162,34 +149,6 @@ impl Keeper {
         })??;
         self.touch(authority.log);
         self.sync().await;
-        Ok(())
-    }
-
-    pub(super) async fn append(self: Rc<Self>, from: NodeId, append: Append) -> Vec<Result<(), Refusal>> {
-        let _permit = self.bulk_limit.admit(&append, self.peers.rt()).await;
-        let mut replies = Vec::with_capacity(append.logs.len());
-        for log in append.logs {
-            replies.push(self.accept(from, log, append.errand).await);
-        }
-        if replies.iter().any(Result::is_ok) {
-            self.sync().await;
-        }
-        replies
-    }
-
-    async fn accept(&self, from: NodeId, log: LogRecords, errand: Errand) -> Result<(), Refusal> {
-        let LogRecords { authority, records, are_stubs } = log;
-        if !self.make_room_for_records(authority, &records, errand).await {
-            return Err(if self.wal.has_long_queue() { Refusal::Busy } else { Refusal::NoRoom });
-        }
-        let was_empty = self.obey(authority, |kept| {
-            let was_empty = kept.records.is_empty();
-            kept.promise(&self.wal, authority.generation, from);
-            kept.accept_all(&self.wal, records, are_stubs, authority.generation).map(|()| was_empty)
-        })??;
-        if was_empty {
-            self.touch(authority.log);
-        }
         Ok(())
     }
 

@@ -7,6 +7,7 @@
 //! put every busy disk in the queue of whichever was surging.
 
 use std::cell::{Cell, RefCell};
+use std::rc::Rc;
 use std::time::Duration;
 
 use kelpie_env::{Instant, Rt, Signal};
@@ -34,38 +35,50 @@ pub(super) struct BulkLimit {
     small_appends: Cell<[Option<(LogId, Instant)>; 2]>,
 }
 
-/// To be held until its append is synced.
-pub(super) struct Permit<'a> {
-    limit: &'a BulkLimit,
-    shares: SmallVec<[(LogId, usize); 4]>,
+/// Each with the bytes that it has in an append.
+type Shares = SmallVec<[(LogId, usize); 2]>;
+
+/// To be held until its append is synced. That of a small append holds nothing.
+pub(super) struct Permit(Option<(Rc<BulkLimit>, Shares)>);
+
+fn shares_of(append: &Append) -> impl Iterator<Item = (LogId, usize)> {
+    let payer = |log| if append.errand == Errand::Copy { ALL_COPIES } else { log };
+    append.logs.iter().map(move |it| (payer(it.authority.log), it.weight()))
 }
 
 impl BulkLimit {
-    /// To the append's writer, the wait is just a slow network.
-    pub async fn admit(&self, append: &Append, rt: &Rt) -> Option<Permit<'_>> {
-        let payer = |log| if append.errand == Errand::Copy { ALL_COPIES } else { log };
-        let shares: SmallVec<_> =
-            append.logs.iter().map(|it| (payer(it.authority.log), it.weight())).collect();
-        let now = rt.now();
-        if shares.iter().map(|(_, bytes)| bytes).sum::<usize>() <= SMALL_MESSAGE_BYTES {
-            shares
-                .iter()
-                .filter(|it| it.0 != ALL_COPIES)
-                .for_each(|&(log, _)| self.note_small_append(log, now));
-            return None;
+    /// `None` if the append has to wait.
+    pub fn try_admit(self: &Rc<Self>, append: &Append, now: Instant) -> Option<Permit> {
+        if shares_of(append).map(|(_, bytes)| bytes).sum::<usize>() <= SMALL_MESSAGE_BYTES {
+            if append.errand == Errand::Commit {
+                append.logs.iter().for_each(|it| self.note_small_append(it.authority.log, now));
+            }
+            return Some(Permit(None));
         }
+        let shares: Shares = shares_of(append).collect();
         let is_in_the_way_of =
             |(small, at): (LogId, Instant)| now - at < MEMORY && shares.iter().any(|&(log, _)| log != small);
-        if self.small_appends.get().into_iter().flatten().any(is_in_the_way_of) {
-            let fits = |(log, bytes): &(LogId, usize)| {
-                self.admitted.borrow().get(log).is_none_or(|ahead| ahead + bytes <= BYTES_PER_LOG)
-            };
-            let _ = rt.timeout(WAIT_MAX, self.synced.until(|| shares.iter().all(fits).then_some(()))).await;
-        }
+        let is_limited = self.small_appends.get().into_iter().flatten().any(is_in_the_way_of);
+        (!is_limited || self.fit(&shares)).then(|| self.charge(shares))
+    }
+
+    /// For one that has to. To its writer, the wait is just a slow network.
+    pub async fn admit(self: &Rc<Self>, append: &Append, rt: &Rt) -> Permit {
+        let shares = shares_of(append).collect();
+        let _ = rt.timeout(WAIT_MAX, self.synced.until(|| self.fit(&shares).then_some(()))).await;
+        self.charge(shares)
+    }
+
+    fn fit(&self, shares: &Shares) -> bool {
+        let admitted = self.admitted.borrow();
+        shares.iter().all(|(log, bytes)| admitted.get(log).is_none_or(|ahead| ahead + bytes <= BYTES_PER_LOG))
+    }
+
+    fn charge(self: &Rc<Self>, shares: Shares) -> Permit {
         for &(log, bytes) in &shares {
             *self.admitted.borrow_mut().entry(log).or_default() += bytes;
         }
-        Some(Permit { limit: self, shares })
+        Permit(Some((self.clone(), shares)))
     }
 
     fn note_small_append(&self, log: LogId, now: Instant) {
@@ -74,15 +87,16 @@ impl BulkLimit {
     }
 }
 
-impl Drop for Permit<'_> {
+impl Drop for Permit {
     fn drop(&mut self) {
-        let mut admitted = self.limit.admitted.borrow_mut();
-        for &(log, bytes) in &self.shares {
+        let Some((limit, shares)) = &self.0 else { return };
+        let mut admitted = limit.admitted.borrow_mut();
+        for &(log, bytes) in shares {
             match admitted.get(&log).map_or(0, |total| total - bytes) {
                 0 => admitted.remove(&log),
                 left => admitted.insert(log, left),
             };
         }
-        self.limit.synced.notify();
+        limit.synced.notify();
     }
 }

@@ -1,6 +1,7 @@
 //! The acceptor: one node's share of all the logs that it keeps.
 
 mod acceptor;
+mod appends;
 mod bulk;
 mod contents;
 mod disowned;
@@ -22,7 +23,7 @@ use std::rc::Rc;
 use bulk::BulkLimit;
 use bytes::Bytes;
 pub use contents::{KeptLog, KnownRoster, Tenure};
-use kelpie_env::{Instant, Role};
+use kelpie_env::{Instant, Role, Task};
 use kelpie_peers::{AskDriveTime, DriveTime, Peers, Sibling};
 use kelpie_types::{Incarnation, Life, LogId, NodeId, Position};
 use kelpie_wal::{Recovered, Wal};
@@ -51,7 +52,9 @@ pub struct Keeper {
     has_rot: Cell<bool>,
     reread_failed: Cell<bool>,
     drive_time: DriveTime,
-    bulk_limit: BulkLimit,
+    bulk_limit: Rc<BulkLimit>,
+    unsynced: RefCell<appends::Line>,
+    _answering: Task,
     started: Instant,
     logs: RefCell<BTreeMap<LogId, Kept>>,
     /// Logs that may need a writer's attention. All others were in order under `examined_epoch`.
@@ -72,7 +75,8 @@ impl Keeper {
     ) -> Rc<Self> {
         let incarnation = recovered.incarnation;
         let Loaded { logs, damage_id } = loading::load(peers.rt(), &wal, recovered);
-        let keeper = Rc::new(Self {
+        let keeper = Rc::new_cyclic(|this| Self {
+            _answering: peers.rt().task(Self::answer_synced_appends(this.clone(), wal.clone())),
             started: peers.rt().now(),
             peers: peers.clone(),
             life,
@@ -85,7 +89,8 @@ impl Keeper {
             has_rot: Cell::new(false),
             reread_failed: Cell::new(false),
             drive_time: DriveTime::default(),
-            bulk_limit: BulkLimit::default(),
+            bulk_limit: Rc::default(),
+            unsynced: RefCell::default(),
             to_examine: RefCell::new(logs.keys().copied().collect()),
             logs: RefCell::new(logs),
             examined_epoch: Cell::new(0),
@@ -94,8 +99,8 @@ impl Keeper {
         peers.serve(&keeper, Self::ask_with_end);
         peers.serve(&keeper, Self::install);
         peers.serve(&keeper, Self::brief);
-        peers.serve(&keeper, Self::append);
-        peers.serve(&keeper, Self::confirm);
+        peers.serve_directly(&keeper, Self::append);
+        peers.serve_directly(&keeper, Self::confirm);
         peers.serve(&keeper, Self::recall);
         peers.serve(&keeper, Self::read_mark);
         peers.serve(&keeper, Self::read_body);

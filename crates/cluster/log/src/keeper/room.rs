@@ -12,9 +12,14 @@ use crate::messages::{AskRoom, Authority, Errand};
 use crate::record::{Mark, Record, RecordKind};
 
 impl Keeper {
+    /// Whether so many bytes fit, whatever they are for.
+    pub(super) fn has_plenty_of_room(&self, bytes: usize) -> bool {
+        self.wal.has_room(bytes, Claim::Write.must_leave())
+    }
+
     /// Waits for the files to grow, if they must and can. The answer holds until the caller next waits.
     pub(super) async fn make_room(&self, bytes: usize, claim: impl FnOnce() -> Claim) -> bool {
-        self.wal.has_room(bytes, Claim::Write.must_leave())
+        self.has_plenty_of_room(bytes)
             || self.drive_time.measure(self.peers.rt(), self.wal.make_room(bytes, claim().must_leave())).await
     }
 

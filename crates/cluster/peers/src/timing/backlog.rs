@@ -10,7 +10,7 @@ use std::time::Duration;
 use kelpie_env::{Instant, Lane};
 use kelpie_types::{Map, NodeId};
 
-use crate::{Call, Kind};
+use crate::Kind;
 
 /// A lane has a backlog while its answers take this long.
 const WAIT_MIN: Duration = Duration::from_millis(250);
@@ -47,9 +47,8 @@ impl Answer {
 }
 
 /// The queue that the call waits in, if it carries guests' data. Other calls' time limits are strict.
-pub(crate) fn queue_of<C: Call>(to: NodeId, request: &C) -> Option<Queue> {
-    matches!(C::KIND.family(), Kind::Append | Kind::Stage | Kind::Merge | Kind::Read)
-        .then(|| (to, request.lane()))
+pub(crate) fn queue_of(to: NodeId, kind: Kind, lane: Lane) -> Option<Queue> {
+    matches!(kind.family(), Kind::Append | Kind::Stage | Kind::Merge | Kind::Read).then_some((to, lane))
 }
 
 impl Backlogs {

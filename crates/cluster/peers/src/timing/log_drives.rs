@@ -45,13 +45,17 @@ impl DriveTime {
     pub async fn measure<T>(&self, rt: &Rt, operation: impl Future<Output = T>) -> T {
         let began = rt.now();
         let outcome = operation.await;
-        let now = rt.now();
+        self.note(began, rt.now());
+        outcome
+    }
+
+    /// The same, for an operation that has just ended.
+    pub fn note(&self, began: Instant, now: Instant) {
         let took = now - began;
         if took >= SLOW.max(self.lately(now) / 2) {
             self.longest.set(took);
             self.remembered_until.set(now + took * MEMORY_FACTOR);
         }
-        outcome
     }
 
     pub fn lately(&self, now: Instant) -> Duration {

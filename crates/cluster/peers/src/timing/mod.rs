@@ -89,6 +89,11 @@ impl Timing {
         self.congestion.note_answer(node, asked_at, now);
     }
 
+    /// For each call with guests' data that is answered.
+    pub fn note_queueing(&self, queue: Queue, asked_at: Instant, now: Instant) {
+        self.backlogs.note_answer(queue, asked_at, now);
+    }
+
     pub fn answered_within(&self, node: NodeId, period: Duration) -> bool {
         self.latencies.answered_within(node, period)
     }

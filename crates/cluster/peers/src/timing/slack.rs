@@ -121,7 +121,19 @@ impl Peers {
         limit: Limit,
         reply: F,
     ) -> impl Future<Output = F::Output> + use<T, F> {
-        let (this, began) = (self.clone(), self.rt().now());
+        self.wait_since(self.rt().now(), to, queue, limit, reply)
+    }
+
+    /// The same, for a call that was made earlier.
+    pub(crate) fn wait_since<T, F: Future<Output = Result<T, CallError>>>(
+        &self,
+        began: Instant,
+        to: NodeId,
+        queue: Option<Queue>,
+        limit: Limit,
+        reply: F,
+    ) -> impl Future<Output = F::Output> + use<T, F> {
+        let this = self.clone();
         async move {
             let (rt, backlogs, mut reply) = (this.rt(), &this.0.timing.backlogs, pin!(reply));
             let (Limit::Strict(usual) | Limit::WithSlack(usual)) = limit;

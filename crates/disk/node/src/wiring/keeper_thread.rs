@@ -8,7 +8,7 @@ use std::rc::Rc;
 
 use bytes::Bytes;
 use futures::FutureExt;
-use kelpie_env::{Env, Files, Folder, Local, Message, Remote, Role, Service, Thread};
+use kelpie_env::{Env, Files, Folder, Local, Message, Remote, ReplyTo, Role, Service, Thread};
 use kelpie_log::{Keeper, Logs, Permits};
 use kelpie_membership::{Bulletin, Membership};
 use kelpie_peers::{Peers, Sibling};
@@ -140,6 +140,10 @@ impl Service for KeeperThread {
             return Box::pin(self.membership.ask(|membership| membership.handle(request)).map(Message::from));
         }
         self.peers.handle(request)
+    }
+
+    fn take(&self, request: &Bytes, reply_to: ReplyTo) -> Result<(), ReplyTo> {
+        self.peers.take(request, reply_to)
     }
 
     fn is_cancellable(&self, request: &[u8]) -> bool {

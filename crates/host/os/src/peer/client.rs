@@ -11,13 +11,13 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures::FutureExt;
-use kelpie_env::{Address, Lane, Local, Message, NetError, Rt, yield_now};
+use kelpie_env::{Address, Lane, Local, Message, NetError, Posted, ReturnAddress, Rt, yield_now};
 use rustc_hash::FxHashMap;
 use tokio::net::TcpStream;
 use tokio::sync::oneshot;
 use tokio::time::timeout;
 
-use super::link::{Call, Link};
+use super::link::{Call, Link, SharedLink};
 use super::ticker::{Alarm, Ticker, ticks};
 use super::wire::Wire;
 use super::{Channel, HANDSHAKE_TIME_MAX, handshake, tcp};
@@ -35,12 +35,10 @@ const IDLE_TICKS_MAX: u32 = ticks(Duration::from_secs(25));
 pub struct Links {
     rt: Rt,
     keyring: Keyring,
-    open: RefCell<FxHashMap<(Address, Channel), SharedLink>>,
+    open: RefCell<FxHashMap<(Address, Channel), Rc<SharedLink>>>,
     ticker: Rc<Ticker>,
     bytes_sent: Arc<AtomicU64>,
 }
-
-type SharedLink = Rc<RefCell<Link>>;
 
 impl Links {
     pub fn new(rt: Rt, keyring: &Keyring, bytes_sent: Arc<AtomicU64>) -> Rc<Self> {
@@ -62,13 +60,21 @@ impl Links {
         request: Message,
     ) -> Local<'static, Result<Bytes, NetError>> {
         let link = self.find(to, channel).unwrap_or_else(|| self.start(to, channel, None));
-        match Call::begin(&self.rt, link, lane, request) {
-            Ok(call) => Box::pin(call),
-            // Yielding keeps a caller that retries in a loop from starving the task that would end the error.
-            Err(error) => Box::pin(async move {
-                yield_now().await;
-                Err(error)
-            }),
+        let begun = link.0.borrow_mut().begin(&self.rt, lane, request);
+        begun.map_or_else(refuse, |number| Box::pin(Call { link, number }))
+    }
+
+    /// See [`Network::post`](kelpie_env::Network::post). It goes by the lane's dedicated connection.
+    pub fn post(self: &Rc<Self>, to: &Address, lane: Lane, request: Message, back: ReturnAddress) -> Posted {
+        let channel = Channel::Dedicated(lane);
+        let link = self.find(to, channel).unwrap_or_else(|| self.start(to, channel, None));
+        let begun = link.0.borrow_mut().begin(&self.rt, lane, request);
+        match begun {
+            Ok(number) => {
+                link.0.borrow_mut().redirect(number, back);
+                Posted::Queued(link, number)
+            }
+            Err(error) => Posted::awaiting(&self.rt, refuse(error), back),
         }
     }
 
@@ -83,8 +89,8 @@ impl Links {
     /// Begins to make a lasting connection now, unless there is one. Says whether that has worked.
     pub fn open(self: &Rc<Self>, to: &Address, channel: Channel) -> Local<'static, bool> {
         if let Some(link) = self.find(to, channel) {
-            link.borrow_mut().idle_ticks = None;
-            return Box::pin(std::future::ready(!link.borrow().has_failed()));
+            link.0.borrow_mut().idle_ticks = None;
+            return Box::pin(std::future::ready(!link.0.borrow().has_failed()));
         }
         let (connected, outcome) = oneshot::channel();
         self.start(to, channel, Some(connected));
@@ -93,12 +99,12 @@ impl Links {
 
     pub fn close_when_idle(&self, to: &Address, channel: Channel) {
         if let Some(link) = self.find(to, channel) {
-            link.borrow_mut().idle_ticks = Some(0);
-            link.borrow().requests.wake_writer();
+            link.0.borrow_mut().idle_ticks = Some(0);
+            link.0.borrow().requests.wake_writer();
         }
     }
 
-    fn find(&self, to: &Address, channel: Channel) -> Option<SharedLink> {
+    fn find(&self, to: &Address, channel: Channel) -> Option<Rc<SharedLink>> {
         self.open.borrow().get(&(to.clone(), channel)).cloned()
     }
 
@@ -107,9 +113,9 @@ impl Links {
         to: &Address,
         channel: Channel,
         connected: Option<oneshot::Sender<()>>,
-    ) -> SharedLink {
-        let link = Rc::new(RefCell::new(Link::new(channel)));
-        link.borrow_mut().idle_ticks = (channel == Channel::Dedicated(Lane::Probe)).then_some(0);
+    ) -> Rc<SharedLink> {
+        let link = Rc::new(SharedLink(RefCell::new(Link::new(channel))));
+        link.0.borrow_mut().idle_ticks = (channel == Channel::Dedicated(Lane::Probe)).then_some(0);
         self.open.borrow_mut().insert((to.clone(), channel), link.clone());
         self.rt.spawn(self.clone().run(to.clone(), channel, link.clone(), connected));
         link
@@ -120,7 +126,7 @@ impl Links {
         self: Rc<Self>,
         to: Address,
         channel: Channel,
-        link: SharedLink,
+        link: Rc<SharedLink>,
         connected: Option<oneshot::Sender<()>>,
     ) {
         // Boxed, so that the handshake's state is freed once it is over.
@@ -128,16 +134,17 @@ impl Links {
             Ok((mut wire, retirement)) => {
                 connected.map(|connected| connected.send(()));
                 let mut alarm = Alarm::default();
-                let work =
-                    poll_fn(|context| self.step(context, &mut wire, &mut link.borrow_mut(), &mut alarm));
+                let work = poll_fn(|context| self.step(context, &mut wire, &link, &mut alarm));
                 if let Err(error) = kelpie_env::race(retirement.wait().map(Err), work).await {
                     tracing::debug!(%to, ?channel, %error, "lost a connection");
                 }
-                link.borrow_mut().fail(NetError::Unreachable);
+                link.0.borrow_mut().fail(NetError::Unreachable);
+                link.deliver();
             }
             Err(error) => {
                 tracing::debug!(%to, ?channel, %error, "can't connect");
-                link.borrow_mut().fail(crate::tls::net_error(&error));
+                link.0.borrow_mut().fail(crate::tls::net_error(&error));
+                link.deliver();
                 self.rt.sleep(BACK_OFF).await;
             }
         }
@@ -160,11 +167,16 @@ impl Links {
         &self,
         context: &mut Context,
         wire: &mut Wire,
-        link: &mut Link,
+        shared: &SharedLink,
         alarm: &mut Alarm,
     ) -> Poll<io::Result<()>> {
+        // What the inboxes send goes out in this very step, and so needn't wake it.
+        shared.0.borrow_mut().requests.mute_writer();
+        wire.receive(context, |_, piece| shared.0.borrow_mut().receive(piece))?;
+        shared.deliver();
+        let link = &mut *shared.0.borrow_mut();
+        link.requests.unmute_writer();
         link.requests.set_writer(context.waker());
-        wire.receive(context, |_, piece| link.receive(piece))?;
         if self.ticker.has_rung(alarm) {
             wire.inspect()?;
             link.tick();
@@ -178,6 +190,11 @@ impl Links {
         }
         if link.idle_ticks >= Some(IDLE_TICKS_MAX) { Poll::Ready(Ok(())) } else { Poll::Pending }
     }
+}
+
+/// Yielding keeps a caller that retries in a loop from starving the task that would end the error.
+pub fn refuse(error: NetError) -> Local<'static, Result<Bytes, NetError>> {
+    Box::pin(yield_now().map(move |()| Err(error)))
 }
 
 /// Tries each of a name's addresses in turn.

@@ -1,4 +1,5 @@
-//! The requests on one lane of one connection: letting them in while there is room, and running a task for each.
+//! The requests on one lane of one connection: letting them in while there is room, and running a task for each
+//! that the service doesn't take on by itself.
 //!
 //! Limits are checked between TLS records, so a lane can pass them by one record and the message that it ends.
 //! A request that is longer than one read must claim room before the rest of it is let in.
@@ -11,7 +12,7 @@ use std::rc::Rc;
 use std::task::Context;
 
 use futures::future::AbortHandle;
-use kelpie_env::{Bound, Bounds, Lane, Message, REQUEST_OVERHEAD};
+use kelpie_env::{Bound, Bounds, Lane, Message, Outlet, REQUEST_OVERHEAD, ReplyTo};
 use rustc_hash::FxHashMap;
 use tokio::task::spawn_local;
 
@@ -81,11 +82,33 @@ impl Caller {
     }
 }
 
+/// Ends the requests of one lane of a connection.
+struct Exit {
+    lane: Lane,
+    caller: Rc<Caller>,
+    running: Rc<Room>,
+}
+
+impl Exit {
+    fn finish(&self, call: u64, request_size: usize, reply: Option<Message>) {
+        // First, so that the room goes to those who waited before this caller's connection wakes.
+        self.running.release(request_size + REQUEST_OVERHEAD);
+        self.caller.finish(self.lane, call, reply);
+    }
+}
+
+impl Outlet for Exit {
+    fn reply(&self, call: u64, request_size: usize, reply: Message) {
+        self.finish(call, request_size, Some(reply));
+    }
+}
+
 pub struct Inbound {
     pub lane: Lane,
     handler: Handler,
     caller: Rc<Caller>,
     rooms: Rooms,
+    exit: Rc<Exit>,
     waiter: Waiter,
     decoder: Decoder,
     claim: Option<Claim>,
@@ -98,7 +121,8 @@ pub struct Inbound {
 impl Inbound {
     pub fn new(lane: Lane, handler: Handler, caller: Rc<Caller>, rooms: Rooms) -> Self {
         let (waiter, decoder, claim, held) = Default::default();
-        Self { lane, handler, caller, rooms, waiter, decoder, claim, held, admitted: 0 }
+        let exit = Rc::new(Exit { lane, caller: caller.clone(), running: rooms.running.clone() });
+        Self { lane, handler, caller, rooms, exit, waiter, decoder, claim, held, admitted: 0 }
     }
 
     pub fn held_bytes(&self) -> usize {
@@ -180,7 +204,7 @@ impl Inbound {
     }
 
     fn start(&self, Frame { call, body }: Frame) {
-        let (lane, caller) = (self.lane, self.caller.clone());
+        let caller = &self.caller;
         if call & ABORT != 0 {
             caller.cancellable.borrow().get(&(call & !ABORT)).into_iter().for_each(AbortHandle::abort);
             return;
@@ -188,23 +212,26 @@ impl Inbound {
         if call & POLL != 0 {
             polling::expect_another_call();
         }
-        let call = call & !POLL;
-        let share = self.rooms.running.take(body.len() + REQUEST_OVERHEAD);
-        caller.running[lane as usize].update(|running| running + 1);
-        let (reply, cancellation) = self.handler.start(body);
+        let (call, request_size) = (call & !POLL, body.len());
+        self.rooms.running.charge(request_size + REQUEST_OVERHEAD);
+        caller.running[self.lane as usize].update(|running| running + 1);
+        if let Handler::Here(service) = &self.handler
+            && service.take(&body, ReplyTo { outlet: self.exit.clone(), call, request_size }).is_ok()
+        {
+            return;
+        }
+        let ((reply, cancellation), exit) = (self.handler.start(body), self.exit.clone());
         let is_listed = cancellation.is_some();
         caller.cancellable.borrow_mut().extend(cancellation.map(|handle| (call, handle)));
         spawn_local(async move {
             let reply = reply.await;
             if is_listed {
-                caller.cancellable.borrow_mut().remove(&call);
+                exit.caller.cancellable.borrow_mut().remove(&call);
             }
             if reply.is_none() {
                 reached(Bound::CancelledCalls);
             }
-            // First, so that the room goes to those who waited before this caller's connection wakes.
-            drop(share);
-            caller.finish(lane, call, reply);
+            exit.finish(call, request_size, reply);
         });
     }
 }

@@ -1,13 +1,15 @@
 //! The calls that wait on one connection.
 
 use std::cell::RefCell;
+use std::collections::VecDeque;
+use std::collections::hash_map::Entry;
 use std::io;
 use std::pin::Pin;
 use std::rc::Rc;
 use std::task::{Context, Poll, Waker};
 
 use bytes::Bytes;
-use kelpie_env::{Bound, Lane, Message, NetError, Rt};
+use kelpie_env::{Bound, CallQueue, Lane, Message, NetError, ReturnAddress, Rt};
 use rustc_hash::FxHashMap;
 
 use super::Channel;
@@ -20,17 +22,50 @@ pub struct Link {
     /// For the lanes that have a reply half received.
     replies: Vec<(Lane, Decoder)>,
     calls: FxHashMap<u64, Awaited>,
+    undelivered: VecDeque<(ReturnAddress, Result<Bytes, NetError>)>,
     last_call: u64,
     /// Ticks since the last call began, if the connection is to be closed once it is idle.
     pub idle_ticks: Option<u32>,
     failure: Option<NetError>,
 }
 
-#[derive(Default)]
 struct Awaited {
-    reply: Option<Result<Bytes, NetError>>,
-    is_answered: bool,
-    caller: Option<Waker>,
+    lane: Lane,
+    caller: Caller,
+}
+
+enum Caller {
+    /// A [`Call`], with its waker once it has been polled.
+    Future(Option<Waker>),
+    /// The same, once it has its outcome. It takes that.
+    Answered(Option<Result<Bytes, NetError>>),
+    Inbox(ReturnAddress),
+}
+
+/// A link, as its calls and its connection share it.
+pub struct SharedLink(pub RefCell<Link>);
+
+impl SharedLink {
+    /// Hands on the outcomes of posted calls. Their inboxes may make calls on this very link.
+    pub fn deliver(&self) {
+        loop {
+            let Some((back, outcome)) = self.0.borrow_mut().undelivered.pop_front() else { return };
+            back.deliver(outcome);
+        }
+    }
+}
+
+impl CallQueue for SharedLink {
+    fn withdraw(&self, call: u64) {
+        let link = &mut *self.0.borrow_mut();
+        if let Some(Awaited { lane, caller: Caller::Future(_) | Caller::Inbox(_) }) = link.calls.remove(&call)
+        {
+            let outbox = link.requests.outbox(lane);
+            if !outbox.withdraw(call) {
+                outbox.push_abort(call);
+            }
+        }
+    }
 }
 
 impl Link {
@@ -39,14 +74,15 @@ impl Link {
             requests: Streams::of_requests(channel),
             replies: Vec::new(),
             calls: FxHashMap::default(),
+            undelivered: VecDeque::new(),
             last_call: 0,
             idle_ticks: None,
             failure: None,
         }
     }
 
-    /// Queues a request, and gives its number.
-    fn begin(&mut self, rt: &Rt, lane: Lane, request: Message) -> Result<u64, NetError> {
+    /// Queues a request, and gives its number. Its outcome goes to a [`Call`], unless it is [redirected](Self::redirect).
+    pub fn begin(&mut self, rt: &Rt, lane: Lane, request: Message) -> Result<u64, NetError> {
         if let Some(failure) = self.failure {
             return Err(failure);
         }
@@ -63,8 +99,13 @@ impl Link {
         }
         self.idle_ticks = self.idle_ticks.and(Some(0));
         self.last_call = number;
-        self.calls.insert(number, Awaited::default());
+        self.calls.insert(number, Awaited { lane, caller: Caller::Future(None) });
         Ok(number)
+    }
+
+    /// For a call that has just begun.
+    pub fn redirect(&mut self, call: u64, back: ReturnAddress) {
+        self.calls.get_mut(&call).expect("it has just been listed").caller = Caller::Inbox(back);
     }
 
     pub fn receive(&mut self, piece: Piece) -> io::Result<()> {
@@ -83,11 +124,23 @@ impl Link {
     }
 
     fn answer(&mut self, frame: Frame) {
-        if let Some(awaited) = self.calls.get_mut(&(frame.call & !ABORT)) {
-            awaited.reply =
-                Some(if frame.call & ABORT == 0 { Ok(frame.body) } else { Err(NetError::TooLarge) });
-            awaited.is_answered = true;
-            awaited.caller.take().into_iter().for_each(Waker::wake);
+        let outcome = if frame.call & ABORT == 0 { Ok(frame.body) } else { Err(NetError::TooLarge) };
+        self.end(frame.call & !ABORT, outcome);
+    }
+
+    /// Only a call's first outcome counts.
+    fn end(&mut self, call: u64, outcome: Result<Bytes, NetError>) {
+        let Entry::Occupied(mut entry) = self.calls.entry(call) else { return };
+        match std::mem::replace(&mut entry.get_mut().caller, Caller::Answered(None)) {
+            Caller::Inbox(back) => {
+                entry.remove();
+                self.undelivered.push_back((back, outcome));
+            }
+            Caller::Future(task) => {
+                entry.get_mut().caller = Caller::Answered(Some(outcome));
+                task.into_iter().for_each(Waker::wake);
+            }
+            answered @ Caller::Answered(_) => entry.get_mut().caller = answered,
         }
     }
 
@@ -97,6 +150,7 @@ impl Link {
             self.calls.shrink_to_fit();
             self.requests.shrink();
             self.replies.shrink_to_fit();
+            self.undelivered.shrink_to_fit();
             self.idle_ticks = self.idle_ticks.map(|ticks| ticks + 1);
         }
     }
@@ -109,34 +163,24 @@ impl Link {
         self.failure = Some(error);
         self.requests.clear();
         self.replies = Vec::new();
-        self.calls.values_mut().filter_map(|awaited| awaited.caller.take()).for_each(Waker::wake);
+        Vec::from_iter(self.calls.keys().copied()).into_iter().for_each(|call| self.end(call, Err(error)));
     }
 }
 
 pub struct Call {
-    link: Rc<RefCell<Link>>,
-    lane: Lane,
-    number: u64,
-}
-
-impl Call {
-    pub fn begin(rt: &Rt, link: Rc<RefCell<Link>>, lane: Lane, request: Message) -> Result<Self, NetError> {
-        let number = link.borrow_mut().begin(rt, lane, request)?;
-        Ok(Self { link, lane, number })
-    }
+    pub link: Rc<SharedLink>,
+    pub number: u64,
 }
 
 impl Future for Call {
     type Output = Result<Bytes, NetError>;
 
     fn poll(self: Pin<&mut Self>, context: &mut Context) -> Poll<Self::Output> {
-        let link = &mut *self.link.borrow_mut();
-        let awaited = link.calls.get_mut(&self.number).expect("a call is listed until it is dropped");
-        match (awaited.reply.take(), link.failure) {
-            (Some(reply), _) => Poll::Ready(reply),
-            (None, Some(error)) => Poll::Ready(Err(error)),
-            (None, None) => {
-                awaited.caller = Some(context.waker().clone());
+        let link = &mut *self.link.0.borrow_mut();
+        match &mut link.calls.get_mut(&self.number).expect("a call is listed until it is dropped").caller {
+            Caller::Answered(outcome) => Poll::Ready(outcome.take().expect("it isn't polled after its end")),
+            caller => {
+                *caller = Caller::Future(Some(context.waker().clone()));
                 Poll::Pending
             }
         }
@@ -145,13 +189,6 @@ impl Future for Call {
 
 impl Drop for Call {
     fn drop(&mut self) {
-        let mut link = self.link.borrow_mut();
-        let is_answered = link.calls.remove(&self.number).is_some_and(|awaited| awaited.is_answered);
-        if !is_answered && link.failure.is_none() {
-            let outbox = link.requests.outbox(self.lane);
-            if !outbox.withdraw(self.number) {
-                outbox.push_abort(self.number);
-            }
-        }
+        self.link.withdraw(self.number);
     }
 }

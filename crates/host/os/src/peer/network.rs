@@ -12,11 +12,12 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use kelpie_env::{
-    Address, Bound, Class, Lane, Local, MESSAGE_OVERHEAD, Message, NetError, Network, Rt, yield_now,
+    Address, Bound, Class, Lane, Local, MESSAGE_OVERHEAD, Message, NetError, Network, Posted, ReturnAddress,
+    Rt,
 };
 use rustc_hash::FxBuildHasher;
 
-use super::client::Links;
+use super::client::{Links, refuse};
 use super::usage::{Change, Usage};
 use super::{Channel, LANES};
 use crate::Keyring;
@@ -111,6 +112,25 @@ impl PeerNetwork {
         if is_dedicated { Channel::Dedicated(lane) } else { Channel::Shared }
     }
 
+    fn call_by_worker(
+        &self,
+        to: &Address,
+        lane: Lane,
+        request: Message,
+    ) -> Local<'static, Result<Bytes, NetError>> {
+        let handed_over = self.handed_over[usize::from(is_bulky(lane))].clone();
+        if handed_over.load(Relaxed) >= HANDED_OVER_MAX {
+            self.rt.reached(Bound::LaneQueue);
+            return refuse(NetError::Congested);
+        }
+        let (peer, weight) = (to.clone(), (request.size() + MESSAGE_OVERHEAD) as u64);
+        handed_over.fetch_add(weight, Relaxed);
+        Box::pin(self.shared.ask(shared_worker_for(to), move |links| {
+            handed_over.fetch_sub(weight, Relaxed);
+            links.call(&peer, Channel::Shared, lane, request)
+        }))
+    }
+
     fn apply(&self, lane: Lane, change: Change) {
         let channel = Channel::Dedicated(lane);
         match change {
@@ -157,23 +177,16 @@ async fn connect_ahead(links: Rc<Links>, mut peers: Vec<Address>) {
 
 impl Network for PeerNetwork {
     fn call(&self, to: &Address, lane: Lane, request: Message) -> Local<'static, Result<Bytes, NetError>> {
-        let channel = self.route(to, lane);
-        if channel != Channel::Shared {
-            return self.links.call(to, channel, lane, request);
+        match self.route(to, lane) {
+            Channel::Shared => self.call_by_worker(to, lane, request),
+            dedicated => self.links.call(to, dedicated, lane, request),
         }
-        let handed_over = self.handed_over[usize::from(is_bulky(lane))].clone();
-        if handed_over.load(Relaxed) >= HANDED_OVER_MAX {
-            self.rt.reached(Bound::LaneQueue);
-            return Box::pin(async {
-                yield_now().await;
-                Err(NetError::Congested)
-            });
+    }
+
+    fn post(&self, rt: &Rt, to: &Address, lane: Lane, request: Message, back: ReturnAddress) -> Posted {
+        match self.route(to, lane) {
+            Channel::Shared => Posted::awaiting(rt, self.call_by_worker(to, lane, request), back),
+            Channel::Dedicated(_) => self.links.post(to, lane, request, back),
         }
-        let (peer, weight) = (to.clone(), (request.size() + MESSAGE_OVERHEAD) as u64);
-        handed_over.fetch_add(weight, Relaxed);
-        Box::pin(self.shared.ask(shared_worker_for(to), move |links| {
-            handed_over.fetch_sub(weight, Relaxed);
-            links.call(&peer, channel, lane, request)
-        }))
     }
 }

@@ -39,8 +39,23 @@ impl Room {
     }
 
     pub fn take(self: &Rc<Self>, bytes: usize) -> Share {
-        self.taken.update(|taken| taken + bytes);
+        self.charge(bytes);
         Share { room: self.clone(), bytes }
+    }
+
+    /// To be followed by [`release`](Self::release).
+    pub fn charge(&self, bytes: usize) {
+        self.taken.update(|taken| taken + bytes);
+    }
+
+    pub fn release(&self, bytes: usize) {
+        self.taken.update(|taken| taken - bytes);
+        if self.taken.get() < self.limit {
+            for (waiter, waker) in self.held_up.take() {
+                waiter.0.set(false);
+                waker.wake();
+            }
+        }
     }
 }
 
@@ -52,14 +67,7 @@ pub struct Share {
 
 impl Drop for Share {
     fn drop(&mut self) {
-        let Room { limit, taken, held_up } = &*self.room;
-        taken.update(|taken| taken - self.bytes);
-        if taken.get() < *limit {
-            for (waiter, waker) in held_up.take() {
-                waiter.0.set(false);
-                waker.wake();
-            }
-        }
+        self.room.release(self.bytes);
     }
 }
 

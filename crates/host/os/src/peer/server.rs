@@ -99,7 +99,24 @@ impl Connection {
     fn step(&mut self, context: &mut Context) -> io::Result<()> {
         let ticked = self.lanes.server.ticker.has_rung(&mut self.alarm);
         self.send_replies(context, ticked)?;
-        let Self { wire, lanes, alarm, .. } = self;
+        self.lanes.caller.replies.borrow_mut().mute_writer();
+        self.take_requests(context, ticked)?;
+        // Some requests are answered as they are read.
+        if self.lanes.caller.replies.borrow_mut().unmute_writer() {
+            match self.lanes.used.iter().all(|inbound| inbound.held_bytes() == 0) {
+                true => self.send_replies(context, false)?,
+                // Sending may make room for those, so it takes a whole step.
+                false => context.waker().wake_by_ref(),
+            }
+        }
+        if self.wire.needs_inspection() || self.lanes.used.iter().any(Inbound::has_claim) {
+            self.lanes.server.ticker.set(&mut self.alarm, context);
+        }
+        Ok(())
+    }
+
+    fn take_requests(&mut self, context: &mut Context, ticked: bool) -> io::Result<()> {
+        let Self { wire, lanes, .. } = self;
         lanes.used.iter_mut().try_for_each(|inbound| inbound.resume(context))?;
         let is_shared = lanes.channel == Channel::Shared;
         if is_shared || lanes.used.iter().all(|inbound| inbound.held_bytes() == 0) {
@@ -115,9 +132,6 @@ impl Connection {
                     replies.wake_writer();
                 }
             }
-        }
-        if wire.needs_inspection() || lanes.used.iter().any(Inbound::has_claim) {
-            lanes.server.ticker.set(alarm, context);
         }
         Ok(())
     }

@@ -4,6 +4,7 @@
 //! little bulk, and no lane starves. The server always reads such a connection, or a full lane would block the
 //! others. It pushes back by withholding credit instead, as in HTTP/2. Replies need none: they were asked for.
 
+use std::cell::Cell;
 use std::task::{Context, Waker};
 
 use kelpie_env::{Class, Lane, poll_again_later};
@@ -26,6 +27,8 @@ pub struct Streams {
     /// Those that have been used, in the order of their lanes.
     streams: Vec<Stream>,
     writer: Option<Waker>,
+    /// Present while the writer is running, and needs no waking: whether it has had cause to be woken.
+    muted: Option<Cell<bool>>,
     /// Write-back or repair has asked for its turn among the thread's long work.
     has_yielded: bool,
 }
@@ -56,7 +59,14 @@ impl Streams {
     }
 
     pub fn of_replies(channel: Channel) -> Self {
-        Self { channel, first_credit: usize::MAX, streams: Vec::new(), writer: None, has_yielded: false }
+        Self {
+            channel,
+            first_credit: usize::MAX,
+            streams: Vec::new(),
+            writer: None,
+            muted: None,
+            has_yielded: false,
+        }
     }
 
     fn stream(&mut self, lane: Lane) -> &mut Stream {
@@ -85,9 +95,20 @@ impl Streams {
     }
 
     pub fn wake_writer(&self) {
-        if let Some(writer) = &self.writer {
-            writer.wake_by_ref();
+        match &self.muted {
+            Some(has_news) => has_news.set(true),
+            None => self.writer.iter().for_each(Waker::wake_by_ref),
         }
+    }
+
+    /// For the writer's own task, which is about to do what may queue messages.
+    pub fn mute_writer(&mut self) {
+        self.muted = Some(Cell::new(false));
+    }
+
+    /// Says whether it would have been woken meanwhile.
+    pub fn unmute_writer(&mut self) -> bool {
+        self.muted.take().is_some_and(Cell::into_inner)
     }
 
     /// Names the task to wake for every new message.
