@@ -21,6 +21,8 @@ pub enum Feature {
     LeakedSecrets,
     /// Asking the voters before a token is used, and suspending tokens.
     FreshTokens,
+    /// Keepers' segments with a stamp in each sector, which need no blanking between their uses.
+    StampedSegments,
 }
 
 impl Feature {
@@ -30,6 +32,7 @@ impl Feature {
             Self::RuleOfATenth => 12,
             Self::Machines => 12,
             Self::BlockRuns => 12,
+            Self::StampedSegments => 12,
             Self::LeakedSecrets | Self::FreshTokens => 12,
         }
     }

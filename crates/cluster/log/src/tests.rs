@@ -108,6 +108,7 @@ impl Rig {
         let env = process.env();
         let opening = process.spawn(Wal::open(env.rt.clone(), env.folder, env.run_dir.marker("wal")));
         let (wal, recovered) = self.world.run(opening).unwrap().unwrap();
+        wal.begin_stamping();
         let peers = Peers::new(env.rt, node, env.network, self.views.subscribe(), Static);
         process.serve(Rc::new(Serving(peers.clone())));
         self.next_epoch(|members| members[node.0 as usize].keeper_incarnation = recovered.incarnation);

@@ -1,26 +1,28 @@
-//! Space that is known never to have been written.
+//! Space that is known not to have been written in this lap.
 //!
-//! Zeros, or a segment's earlier contents, are also what a drive shows that has lost a frame. So a segment is filled
-//! with a pattern before it is listed. A sector that still has it shows that no frame over it was ever synced.
-//! The pattern has the salt in it, so neither a guest's data nor an earlier filling can pass for it.
+//! Zeros, or rubbish, are also what a drive shows that has lost a frame. So only a sector that is **blank** shows that
+//! no frame over it was ever synced. That is one with the [last lap's stamp](crate::layout), or in format 11 one with a
+//! pattern. Guests never see a salt, so neither their data nor an earlier lap can pass for either.
 
 use std::ops::Range;
 
-use bytes::Bytes;
+use bytes::{Bytes, BytesMut};
 use kelpie_env::{ALIGNMENT, File, FileError, Local};
 use kelpie_types::crc32c;
 
+use crate::layout::{Layout, PageWriter, SECTOR, has_stamp};
 use crate::manifest::Listing;
 
-/// A power cut keeps or loses this much of a write at a time.
-const SECTOR: usize = 512;
 const BLANK_MAGIC: &[u8; 8] = b"unwrit\n\n";
 
-/// A page of one segment's pattern.
 #[derive(Clone)]
-pub struct Blank(Bytes);
+pub struct Blank {
+    /// What is written where there is nothing of the last lap's to rely on.
+    page: Bytes,
+    last_lap: Option<u64>,
+}
 
-/// Makes a random number the salt of a blanked segment, by putting a checksum in its lower half.
+/// Makes a random number the salt of a [blanked](Layout::Blanked) segment, by putting a checksum in its lower half.
 ///
 /// The salt says that, and no field of the manifest, so that it stays true under a release that doesn't blank: that
 /// draws another salt for each segment that it recycles. Guests know the id no more than they do the upper half.
@@ -29,28 +31,33 @@ pub fn blanked_salt(id: u64, random: u64) -> u64 {
     upper | u64::from(crc32c(&[id.to_le_bytes(), upper.to_le_bytes()].concat()))
 }
 
-impl Listing {
-    pub fn is_blanked(&self) -> bool {
-        self.salt == blanked_salt(self.id, self.salt)
-    }
-}
-
 impl Blank {
-    pub fn of(listing: Listing) -> Option<Self> {
-        // Inverted, so that no stamp seems to begin there.
-        let unit = [*BLANK_MAGIC, (!listing.salt).to_le_bytes()].concat();
-        listing.is_blanked().then(|| Self(unit.repeat(ALIGNMENT / unit.len()).into()))
+    pub fn of(listing: Listing, layout: Layout) -> Option<Self> {
+        let (unit, last_lap) = match layout {
+            Layout::Bare => return None,
+            // Inverted, so that no header seems to begin there.
+            Layout::Blanked => ([*BLANK_MAGIC, (!listing.salt).to_le_bytes()].concat(), None),
+            Layout::Stamped { last_lap } => (BLANK_MAGIC.to_vec(), Some(last_lap)),
+        };
+        let mut buffer = BytesMut::new();
+        let mut page = PageWriter::new(&mut buffer, last_lap, ALIGNMENT);
+        page.put(&unit.repeat(layout.page_payload() / unit.len()));
+        Some(Self { page: page.finish(), last_lap })
+    }
+
+    fn is(&self, sector: &[u8]) -> bool {
+        self.last_lap.map_or_else(|| *sector == self.page[..SECTOR], |salt| has_stamp(sector, salt))
     }
 
     pub fn is_any_sector_of(&self, pages: &[u8]) -> bool {
-        pages.chunks(SECTOR).any(|sector| *sector == self.0[..SECTOR])
+        pages.chunks(SECTOR).any(|sector| self.is(sector))
     }
 
     /// The stretches of pages, from `offset` on, that aren't wholly blank.
     pub fn exceptions(&self, segment: &[u8], offset: u64) -> Vec<Range<u64>> {
         let mut stretches: Vec<Range<u64>> = Vec::new();
         let pages = (offset..).step_by(ALIGNMENT).zip(segment[offset as usize..].chunks(ALIGNMENT));
-        for (start, _) in pages.filter(|&(_, page)| page != self.0) {
+        for (start, _) in pages.filter(|(_, page)| !page.chunks(SECTOR).all(|sector| self.is(sector))) {
             match stretches.last_mut().filter(|last| last.end == start) {
                 Some(last) => last.end += ALIGNMENT as u64,
                 None => stretches.push(start..start + ALIGNMENT as u64),
@@ -62,7 +69,7 @@ impl Blank {
     pub fn write(&self, file: &dyn File, extent: Range<u64>) -> Local<'static, Result<(), FileError>> {
         file.write_synced(
             extent.start,
-            vec![self.0.clone(); (extent.end - extent.start) as usize / ALIGNMENT],
+            vec![self.page.clone(); (extent.end - extent.start) as usize / ALIGNMENT],
         )
     }
 }

@@ -1,14 +1,14 @@
-//! Fills segments with their [pattern](crate::blank), a little at a time, between the janitor's other jobs.
+//! Makes segments [blank](crate::blank), a little at a time, between the janitor's other jobs.
 //!
-//! The manifest lists none of them meanwhile.
+//! Of a stamped one that leaves only the end that its last lap skipped. The manifest lists none of them meanwhile.
 
 use std::collections::VecDeque;
-use std::rc::Rc;
 
 use futures::future::join_all;
-use kelpie_env::{File, FileError, Instant};
+use kelpie_env::{FileError, Instant};
 
-use crate::blank::{Blank, blanked_salt};
+use crate::blank::Blank;
+use crate::index::Segment;
 use crate::manifest::Listing;
 use crate::space::{self, SEGMENT_SIZE_MIN};
 use crate::state::Shared;
@@ -18,11 +18,8 @@ const BYTES_PER_WRITE: u64 = SEGMENT_SIZE_MIN;
 /// Once the writer runs low, up to so many are made at once. That is two of the longest frames, so that it can catch up.
 const WRITES_IN_HASTE: usize = 8;
 
-pub type Spare = (Listing, Rc<dyn File>);
-
 struct Unfinished {
-    listing: Listing,
-    file: Rc<dyn File>,
+    spare: Segment,
     blank: Blank,
     done: u64,
 }
@@ -37,17 +34,16 @@ pub struct Blanker {
 /// The segments that a step has finished with.
 #[derive(Default)]
 pub struct Finished {
-    pub blanked: Vec<Spare>,
+    pub blanked: Vec<Segment>,
     /// The drive was full, as one that copies on writing can be whatever was reserved.
     pub refused: Vec<Listing>,
 }
 
 impl Blanker {
-    /// The listing's salt must be new.
-    pub fn push(&mut self, (listing, file): Spare) {
-        let listing = Listing { salt: blanked_salt(listing.id, listing.salt), ..listing };
-        let blank = Blank::of(listing).expect("the salt says so");
-        self.queue.push_back(Unfinished { listing, file, blank, done: 0 });
+    /// Its salt must be new, and all before `done` blank already.
+    pub fn push(&mut self, spare: Segment, done: u64) {
+        let blank = spare.blank().expect("a bare segment needs no blanking");
+        self.queue.push_back(Unfinished { spare, blank, done });
     }
 
     pub fn count(&self) -> usize {
@@ -56,7 +52,8 @@ impl Blanker {
 
     /// Has its segments count as room, since their space has been taken.
     pub fn report(&self, shared: &Shared) {
-        let (sizes, state) = (self.queue.iter().map(|it| it.listing.size), &mut *shared.state.borrow_mut());
+        let (sizes, state) =
+            (self.queue.iter().map(|it| it.spare.unfilled()), &mut *shared.state.borrow_mut());
         (state.recycling, state.largest_recycling) = (sizes.clone().sum(), sizes.max().unwrap_or(0));
         shared.tended.notify();
     }
@@ -74,10 +71,11 @@ impl Blanker {
         let began = shared.rt.now();
         let (mut listings, mut writes) = (Vec::new(), Vec::new());
         for segment in &mut self.queue {
-            while segment.done < segment.listing.size && writes.len() < count {
-                let end = segment.listing.size.min(segment.done + BYTES_PER_WRITE);
-                listings.push(segment.listing);
-                writes.push(segment.blank.write(&*segment.file, segment.done..end));
+            let listing = segment.spare.listing;
+            while segment.done < listing.size && writes.len() < count {
+                let end = listing.size.min(segment.done + BYTES_PER_WRITE);
+                listings.push(listing);
+                writes.push(segment.blank.write(&*segment.spare.file, segment.done..end));
                 segment.done = end;
             }
         }
@@ -89,9 +87,9 @@ impl Blanker {
             }
         }
         finished.refused.dedup();
-        self.queue.retain(|it| !finished.refused.contains(&it.listing));
-        while let Some(segment) = self.queue.pop_front_if(|it| it.done == it.listing.size) {
-            finished.blanked.push((segment.listing, segment.file));
+        self.queue.retain(|it| !finished.refused.contains(&it.spare.listing));
+        while let Some(segment) = self.queue.pop_front_if(|it| it.done == it.spare.listing.size) {
+            finished.blanked.push(segment.spare);
         }
         self.rest_until = shared.rt.now() + (shared.rt.now() - began);
         Ok(finished)

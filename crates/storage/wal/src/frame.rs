@@ -1,22 +1,24 @@
 //! The format of one commit.
 //!
 //! ```text
-//! stamp | table | bodies, end to end | padding | table | stamp
+//! header | table | bodies, end to end | padding | table | header
 //! ```
 //!
 //! A frame is a whole number of pages, so the next one never touches its sectors. The table lists the
 //! records. It is there twice, since losing it would leave us not knowing which keys were changed; the
-//! second copy mostly fits in what would be padding. A stamp starts with its segment's salt, a random
+//! second copy mostly fits in what would be padding. A header starts with its segment's salt, a random
 //! number that guests never see, so neither their data nor a segment's earlier contents can pass for one.
+//! All that is payload, which its segment's [`Layout`] puts in sectors.
 
 use std::ops::{Range, RangeInclusive};
 
-use bytes::{Buf, BufMut, Bytes};
+use bytes::{Buf, BufMut, Bytes, BytesMut};
 use kelpie_env::ALIGNMENT;
 use kelpie_types::{LogId, Position, codec, crc32c};
 use serde::{Deserialize, Serialize};
 
 use crate::Key;
+use crate::layout::{Layout, PageWriter};
 
 /// Bodies are cut into parts, so that any body fits in small segments and can be moved bit by bit.
 pub const PART_SIZE_MAX: usize = 64 << 10;
@@ -26,10 +28,10 @@ pub const COUNT_MAX: u64 = 1 << 62;
 /// Enough for a body of 4 GiB.
 const PARTS_MAX: u32 = 1 << 16;
 
-/// Salt, the frame's id, the lengths of frame and table, the table's checksum, and the stamp's own.
-const STAMP_SIZE: usize = 40;
-/// Both stamps, and both tables' counts of records.
-pub const FRAME_OVERHEAD_MAX: u64 = 2 * (STAMP_SIZE as u64 + 5);
+/// Salt, the frame's id, the lengths of frame and table, the table's checksum, and the header's own.
+const HEADER_SIZE: usize = 40;
+/// Both headers, and both tables' counts of records.
+pub const FRAME_OVERHEAD_MAX: u64 = 2 * (HEADER_SIZE as u64 + 5);
 /// The longest encoding of a record, without its head.
 const RECORD_SIZE_MAX: u64 = 52;
 
@@ -109,77 +111,102 @@ pub struct Frame {
     pub id: FrameId,
     /// Where it is in its segment.
     pub extent: Range<u64>,
+    /// In the segment's payload.
     pub bodies_offset: u64,
     pub records: Vec<Record>,
 }
 
+/// What it takes to write or find a segment's frames.
+#[derive(Clone, Copy)]
+pub struct Lap {
+    pub salt: u64,
+    pub layout: Layout,
+}
+
 impl Frame {
-    /// Lays a frame out at `offset`, and gives what to write there. The bodies aren't copied.
-    pub fn encode(salt: u64, id: FrameId, offset: u64, items: Vec<(Record, Bytes)>) -> (Self, Vec<Bytes>) {
-        let (records, bodies): (Vec<Record>, Vec<Bytes>) = items.into_iter().unzip();
+    /// Lays a frame out at `offset`, and gives what to write there, which is taken from `buffer`.
+    pub fn encode(
+        Lap { salt, layout }: Lap,
+        id: FrameId,
+        offset: u64,
+        records: Vec<Record>,
+        bodies: &[Bytes],
+        buffer: &mut BytesMut,
+    ) -> (Self, Bytes) {
+        static ZEROS: [u8; ALIGNMENT] = [0; ALIGNMENT];
         let table = codec::encode(&records);
-        let front_length = STAMP_SIZE + table.len();
-        let unpadded = 2 * front_length + bodies.iter().map(Bytes::len).sum::<usize>();
-        let length = unpadded.next_multiple_of(ALIGNMENT);
-        let stamp = Stamp { id, length, table_length: table.len(), table_checksum: crc32c(&table) };
-        let stamp = stamp.encode(salt);
+        let front_length = HEADER_SIZE + table.len();
+        let unpadded = (2 * front_length + bodies.iter().map(Bytes::len).sum::<usize>()) as u64;
+        let length = layout.pages(0..unpadded).end;
+        let header =
+            Header { id, length: length as usize, table_length: table.len(), table_checksum: crc32c(&table) };
+        let header = header.encode(salt);
 
-        let mut back = Vec::with_capacity(length - unpadded + front_length);
-        back.put_bytes(0, length - unpadded);
-        back.put_slice(&table);
-        back.put_slice(&stamp);
-        let mut parts = Vec::with_capacity(bodies.len() + 2);
-        parts.push([&stamp[..], &table].concat().into());
-        parts.extend(bodies.into_iter().filter(|body| !body.is_empty()));
-        parts.push(back.into());
+        let mut pages = PageWriter::new(buffer, layout.is_stamped().then_some(salt), length as usize);
+        pages.put(&header);
+        pages.put(&table);
+        bodies.iter().for_each(|body| pages.put(body));
+        pages.put(&ZEROS[..(layout.capacity(length) - unpadded) as usize]);
+        pages.put(&table);
+        pages.put(&header);
 
-        let (extent, bodies_offset) = (offset..offset + length as u64, offset + front_length as u64);
-        (Self { id, extent, bodies_offset, records }, parts)
+        let bodies_offset = layout.capacity(offset) + front_length as u64;
+        (Self { id, extent: offset..offset + length, bodies_offset, records }, pages.finish())
     }
 
-    /// The first frame at or after `from` that has a readable stamp and table at either end.
-    pub fn find(segment: &[u8], salt: u64, from: u64) -> Option<Self> {
-        let from = from as usize;
-        let by_front = |start: usize| {
-            let stamp = Stamp::decode(segment.get(start..start + STAMP_SIZE)?, salt)?;
-            Self::decode(segment, start, start + STAMP_SIZE, &stamp)
+    /// The first frame at or after `from` that has a readable header and table at either end.
+    pub fn find(payload: &[u8], Lap { salt, layout }: Lap, from: u64) -> Option<Self> {
+        let in_payload = |offset: u64| layout.capacity(offset) as usize;
+        let by_front = |start: u64| {
+            let table_offset = in_payload(start) + HEADER_SIZE;
+            let header = Header::decode(payload.get(in_payload(start)..table_offset)?, salt)?;
+            Self::decode(payload, layout, start, table_offset, &header)
         };
-        let by_back = |end: usize| {
-            let stamp = Stamp::decode(segment.get(end - STAMP_SIZE..end)?, salt)?;
-            let start = end.checked_sub(stamp.length).filter(|&start| start >= from)?;
-            Self::decode(segment, start, (end - STAMP_SIZE).checked_sub(stamp.table_length)?, &stamp)
+        let by_back = |end: u64| {
+            let table_end = in_payload(end) - HEADER_SIZE;
+            let header = Header::decode(payload.get(table_end..in_payload(end))?, salt)?;
+            let start = end.checked_sub(header.length as u64).filter(|&start| start >= from)?;
+            Self::decode(payload, layout, start, table_end.checked_sub(header.table_length)?, &header)
         };
-        (from..segment.len())
+        (from..layout.pages(0..payload.len() as u64).end)
             .step_by(ALIGNMENT)
-            .find_map(|page| by_front(page).or_else(|| by_back(page + ALIGNMENT)))
+            .find_map(|page| by_front(page).or_else(|| by_back(page + ALIGNMENT as u64)))
     }
 
-    /// The pages that any frame which begins at `start` is sure to cover.
+    /// The pages that any frame which begins at `start` is sure to cover. A header comes before its sector's stamp.
     pub fn least_pages(segment: &[u8], salt: u64, start: u64) -> &[u8] {
         let rest = &segment[start as usize..];
-        let stamp = rest.get(..STAMP_SIZE).and_then(|bytes| Stamp::decode(bytes, salt));
-        &rest[..stamp.map_or(ALIGNMENT, |stamp| stamp.length).min(rest.len())]
+        let header = rest.get(..HEADER_SIZE).and_then(|bytes| Header::decode(bytes, salt));
+        &rest[..header.map_or(ALIGNMENT, |header| header.length).min(rest.len())]
     }
 
-    fn decode(segment: &[u8], start: usize, table_offset: usize, stamp: &Stamp) -> Option<Self> {
-        let table = segment.get(table_offset..table_offset + stamp.table_length)?;
-        if crc32c(table) != stamp.table_checksum || start + stamp.length > segment.len() {
+    fn decode(
+        payload: &[u8],
+        layout: Layout,
+        start: u64,
+        table_offset: usize,
+        header: &Header,
+    ) -> Option<Self> {
+        let table = payload.get(table_offset..table_offset + header.table_length)?;
+        let extent = start..start + header.length as u64;
+        let payload_end = layout.capacity(extent.end);
+        if crc32c(table) != header.table_checksum || payload_end > payload.len() as u64 {
             return None;
         }
         let frame = Self {
-            id: stamp.id,
-            extent: start as u64..(start + stamp.length) as u64,
-            bodies_offset: (start + STAMP_SIZE + table.len()) as u64,
+            id: header.id,
+            extent,
+            bodies_offset: layout.capacity(start) + (HEADER_SIZE + table.len()) as u64,
             records: codec::decode(table).ok()?,
         };
         let bodies_end = frame.bodies_offset + frame.records.iter().map(Record::body_length).sum::<u64>();
         let is_possible = frame.id.serial < COUNT_MAX && frame.records.iter().all(Record::is_possible);
-        (is_possible && bodies_end <= frame.extent.end).then_some(frame)
+        (is_possible && bodies_end <= payload_end).then_some(frame)
     }
 
     /// Marks the parts that fail their checksums, and says whether all passed.
-    pub fn verify(&mut self, segment: &[u8]) -> bool {
-        let (mut bodies, mut all_passed) = (&segment[self.bodies_offset as usize..], true);
+    pub fn verify(&mut self, payload: &[u8]) -> bool {
+        let (mut bodies, mut all_passed) = (&payload[self.bodies_offset as usize..], true);
         for record in &mut self.records {
             let Record::Part(part) = record else { continue };
             if part.checksum.is_some() && !part.is_intact(&bodies[..part.length as usize]) {
@@ -192,17 +219,17 @@ impl Frame {
     }
 }
 
-struct Stamp {
+struct Header {
     id: FrameId,
     length: usize,
     table_length: usize,
     table_checksum: u32,
 }
 
-impl Stamp {
-    fn encode(&self, salt: u64) -> [u8; STAMP_SIZE] {
-        let mut bytes = [0; STAMP_SIZE];
-        let (fields, checksum) = bytes.split_at_mut(STAMP_SIZE - 4);
+impl Header {
+    fn encode(&self, salt: u64) -> [u8; HEADER_SIZE] {
+        let mut bytes = [0; HEADER_SIZE];
+        let (fields, checksum) = bytes.split_at_mut(HEADER_SIZE - 4);
         let mut rest = &mut *fields;
         rest.put_u64_le(salt);
         rest.put_u64_le(self.id.serial);
@@ -215,18 +242,18 @@ impl Stamp {
     }
 
     fn decode(bytes: &[u8], salt: u64) -> Option<Self> {
-        let (mut fields, checksum) = bytes.split_at(STAMP_SIZE - 4);
+        let (mut fields, checksum) = bytes.split_at(HEADER_SIZE - 4);
         if !fields.starts_with(&salt.to_le_bytes()) || checksum != crc32c(fields).to_le_bytes() {
             return None;
         }
         fields.advance(size_of_val(&salt));
-        let stamp = Self {
+        let header = Self {
             id: FrameId { serial: fields.get_u64_le(), nonce: fields.get_u64_le() },
             length: fields.get_u32_le() as usize,
             table_length: fields.get_u32_le() as usize,
             table_checksum: fields.get_u32_le(),
         };
-        stamp.length.is_multiple_of(ALIGNMENT).then_some(stamp)
+        header.length.is_multiple_of(ALIGNMENT).then_some(header)
     }
 }
 
@@ -252,19 +279,26 @@ mod tests {
         }
     }
 
+    const LAYOUTS: [Layout; 2] = [Layout::Blanked, Layout::Stamped { last_lap: 3 }];
+
+    fn pages(lap: Lap, serial: u64, offset: u64, record: Record) -> Bytes {
+        Frame::encode(lap, FrameId { serial, nonce: 9 }, offset, vec![record], &[], &mut BytesMut::new()).1
+    }
+
     #[test]
     fn a_frame_is_found_despite_any_one_bad_byte_but_only_by_its_salt() {
-        let items = vec![(Record::Remove(LogId(3), Position(1)..=Position(2)), Bytes::new())];
-        let mut segment = vec![0; ALIGNMENT];
-        segment
-            .extend(Frame::encode(77, FrameId { serial: 5, nonce: 9 }, ALIGNMENT as u64, items).1.concat());
-        assert!(Frame::find(&segment, 78, 0).is_none());
-        for at in 0..segment.len() {
-            segment[at] ^= 0x55;
-            let frame = Frame::find(&segment, 77, 0).unwrap();
-            assert_eq!((frame.id, frame.extent), (FrameId { serial: 5, nonce: 9 }, 4096..8192));
-            assert!(matches!(frame.records[..], [Record::Remove(LogId(3), _)]));
-            segment[at] ^= 0x55;
+        for layout in LAYOUTS {
+            let (lap, mut segment) = (Lap { salt: 77, layout }, vec![0; ALIGNMENT]);
+            segment.extend(pages(lap, 5, 4096, Record::Remove(LogId(3), Position(1)..=Position(2))));
+            let find = |segment: &[u8], lap| Frame::find(&layout.payload(segment.to_vec().into()), lap, 0);
+            assert!(find(&segment, Lap { salt: 78, layout }).is_none());
+            for at in 0..segment.len() {
+                segment[at] ^= 0x55;
+                let frame = find(&segment, lap).unwrap();
+                assert_eq!((frame.id, frame.extent), (FrameId { serial: 5, nonce: 9 }, 4096..8192));
+                assert!(matches!(frame.records[..], [Record::Remove(LogId(3), _)]));
+                segment[at] ^= 0x55;
+            }
         }
     }
 
@@ -275,12 +309,8 @@ mod tests {
             Record::Part(Part { id: PartId { put, index }, length: 0, checksum: None, label: None })
         };
         let is_found = |serial, record| {
-            Frame::find(
-                &Frame::encode(77, FrameId { serial, nonce: 9 }, 0, vec![(record, Bytes::new())]).1.concat(),
-                77,
-                0,
-            )
-            .is_some()
+            let lap = Lap { salt: 77, layout: LAYOUTS[1] };
+            Frame::find(&lap.layout.payload(pages(lap, serial, 0, record)), lap, 0).is_some()
         };
         assert!(is_found(5, remove(1, 1)) && is_found(5, part(1, 1)));
         assert!(!is_found(u64::MAX, remove(1, 1)) && !is_found(5, remove(2, 1)));

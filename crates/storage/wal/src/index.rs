@@ -4,7 +4,7 @@
 //! retire at once, and recovery rebuilds it all with the very code that keeps it up to date.
 
 use std::collections::{BTreeMap, VecDeque};
-use std::ops::RangeInclusive;
+use std::ops::{Range, RangeInclusive};
 use std::rc::Rc;
 
 use bytes::Bytes;
@@ -12,11 +12,14 @@ use kelpie_env::File;
 use kelpie_types::Set;
 
 use crate::Key;
-use crate::frame::{Frame, Part, PartId, Record};
+use crate::blank::Blank;
+use crate::frame::{Frame, Lap, Part, PartId, Record};
+use crate::layout::Layout;
 use crate::manifest::Listing;
 
 pub struct Segment {
     pub listing: Listing,
+    pub layout: Layout,
     pub file: Rc<dyn File>,
     /// Where the next frame would go.
     pub filled: u64,
@@ -28,19 +31,41 @@ pub struct Segment {
     pub unswept: VecDeque<PartId>,
     /// A reread has found it damaged, though not in any live body. It is to be emptied and replaced.
     pub is_unsound: bool,
+    /// A start has found a sector among its frames that hasn't this lap's stamp.
+    pub lacks_stamps: bool,
 }
 
 impl Segment {
-    pub fn new(listing: Listing, file: Rc<dyn File>, first_serial: u64) -> Self {
+    pub fn new(listing: Listing, layout: Layout, file: Rc<dyn File>, first_serial: u64) -> Self {
         Self {
             listing,
+            layout,
             file,
             filled: 0,
             first_serial,
             live_cost: 0,
             unswept: VecDeque::new(),
             is_unsound: false,
+            lacks_stamps: false,
         }
+    }
+
+    pub fn lap(&self) -> Lap {
+        Lap { salt: self.listing.salt, layout: self.layout }
+    }
+
+    pub fn blank(&self) -> Option<Blank> {
+        Blank::of(self.listing, self.layout)
+    }
+
+    /// The payload that more frames could have.
+    pub fn unfilled(&self) -> u64 {
+        self.layout.capacity(self.listing.size - self.filled)
+    }
+
+    /// Every sector before this has the stamp of this lap, and so will be blank in the next.
+    pub fn stamped_before(&self) -> u64 {
+        if self.layout.is_stamped() && !self.lacks_stamps && !self.is_unsound { self.filled } else { 0 }
     }
 }
 
@@ -48,16 +73,24 @@ impl Segment {
 pub struct Place {
     /// Segments are numbered as they are opened, so a recycled file has a new number.
     pub segment: u64,
+    /// In the segment's payload.
     pub offset: u64,
     pub part: Part,
 }
 
 impl Place {
+    pub fn extent(&self) -> Range<u64> {
+        self.offset..self.offset + u64::from(self.part.length)
+    }
+
+    /// Its bytes, among those of a payload that begins at `start`.
+    pub fn within(&self, start: u64) -> Range<usize> {
+        (self.offset - start) as usize..(self.extent().end - start) as usize
+    }
+
     /// How far `next` begins after this ends, if it does so in the same segment.
     pub fn gap_to(&self, next: &Self) -> Option<u64> {
-        next.offset
-            .checked_sub(self.offset + u64::from(self.part.length))
-            .filter(|_| next.segment == self.segment)
+        next.offset.checked_sub(self.extent().end).filter(|_| next.segment == self.segment)
     }
 }
 

@@ -11,8 +11,10 @@ use kelpie_env::{File, FileError, Instant};
 use kelpie_types::ClusterId;
 
 use crate::Dropped;
-use crate::blanker::{Blanker, Finished, Spare};
+use crate::blank::blanked_salt;
+use crate::blanker::{Blanker, Finished};
 use crate::index::Segment;
+use crate::layout::Layout;
 use crate::manifest::{Listing, Manifest, ManifestFiles, SEGMENTS_MAX};
 use crate::space::{self, Adjustment, SEGMENT_SIZE_MIN, TICK};
 use crate::state::{Shared, State};
@@ -88,7 +90,7 @@ impl Janitor {
                 && file.reserve(0, size).await.is_ok();
             match Listing::id_of(&name) {
                 Some(id) if is_needed => {
-                    self.supply(vec![(Listing { id, size, salt: self.shared.rt.random() }, file)]).await?
+                    self.adopt(Listing { id, size, salt: self.shared.rt.random() }, file).await?
                 }
                 _ => folder.remove(&name).await?,
             }
@@ -103,7 +105,7 @@ impl Janitor {
                 self.add(size).await?;
             } else if self.blanker.count() > 0 {
                 self.blank_some().await?;
-            } else if !self.replace_unblanked().await? {
+            } else if !self.replace_outdated().await? {
                 break;
             }
         }
@@ -185,7 +187,7 @@ impl Janitor {
         } else if self.cut_time().is_some_and(|time| time <= self.shared.rt.now()) {
             self.cut_down().await?;
         } else {
-            return self.replace_unblanked().await;
+            return self.replace_outdated().await;
         }
         Ok(true)
     }
@@ -202,11 +204,14 @@ impl Janitor {
         Ok(())
     }
 
-    /// Takes a step towards writing only in blanked segments, and says whether there was one to take.
-    async fn replace_unblanked(&mut self) -> Result<bool, FileError> {
+    /// Takes a step towards writing only in the newest layout allowed, and says whether there was one to take.
+    async fn replace_outdated(&mut self) -> Result<bool, FileError> {
+        let may_convert = self.may_convert();
         let spare = {
             let state = &mut *self.shared.state.borrow_mut();
-            let last = state.index.segments.iter().rposition(|it| !it.listing.is_blanked());
+            let is_outdated =
+                |it: &Segment| it.layout == Layout::Bare || (it.layout == Layout::Blanked && may_convert);
+            let last = state.index.segments.iter().rposition(is_outdated);
             // One at a time, so that the writer has the others.
             match last.filter(|_| state.blanks && self.blanker.count() == 0) {
                 Some(at) if at > state.index.closed => state.index.segments.remove(at),
@@ -218,9 +223,15 @@ impl Janitor {
                 _ => return Ok(false),
             }
         };
-        self.recycle(Vec::from_iter(spare)).await?;
+        self.supply(Vec::from_iter(spare), may_convert).await?;
         self.save(Vec::new()).await?;
         Ok(true)
+    }
+
+    /// Stamps take a little of a segment, so on a full drive they would take it from the reserves.
+    fn may_convert(&self) -> bool {
+        let state = self.shared.state.borrow();
+        state.stamps && !space::is_short(&state, self.shared.drive_free())
     }
 
     /// Whether the manifest will have room for another segment.
@@ -283,7 +294,7 @@ impl Janitor {
         match self.prepare(listing).await {
             Ok(file) => {
                 folder.sync().await?;
-                self.supply(vec![(listing, file)]).await
+                self.adopt(listing, file).await
             }
             Err(FileError::Full) => {
                 self.abandon(listing).await;
@@ -325,19 +336,37 @@ impl Janitor {
         Ok(file)
     }
 
-    async fn recycle(&mut self, retired: Vec<Segment>) -> Result<(), FileError> {
-        let resalt = |old: Segment| (Listing { salt: self.shared.rt.random(), ..old.listing }, old.file);
-        self.shared.state.borrow_mut().recycling = retired.iter().map(|it| it.listing.size).sum();
-        let spares = retired.into_iter().map(resalt).collect();
-        self.supply(spares).await
+    /// Has a file become a spare, whatever is in it.
+    async fn adopt(&mut self, listing: Listing, file: Rc<dyn File>) -> Result<(), FileError> {
+        let stamps = self.shared.state.borrow().stamps;
+        self.supply(vec![Segment::new(listing, Layout::Bare, file, 0)], stamps).await
     }
 
-    /// Has these files become spares: at once, or when they have been blanked.
-    async fn supply(&mut self, spares: Vec<Spare>) -> Result<(), FileError> {
-        if self.shared.state.borrow().blanks {
-            spares.into_iter().for_each(|spare| self.blanker.push(spare));
-        } else {
-            self.save(spares).await?;
+    async fn recycle(&mut self, retired: Vec<Segment>) -> Result<(), FileError> {
+        let capacity = retired.iter().map(|it| it.layout.capacity(it.listing.size)).sum::<u64>();
+        self.shared.state.borrow_mut().recycling += capacity;
+        self.supply(retired, self.may_convert()).await
+    }
+
+    /// Has these segments begin another lap as spares: at once, or when they have been blanked.
+    async fn supply(&mut self, retired: Vec<Segment>, may_convert: bool) -> Result<(), FileError> {
+        let (blanks, mut bare) = (self.shared.state.borrow().blanks, Vec::new());
+        for old in retired {
+            let (random, stamped_before) = (self.shared.rt.random(), old.stamped_before());
+            let (salt, layout) = match old.layout {
+                Layout::Stamped { .. } => (random, Layout::Stamped { last_lap: old.listing.salt }),
+                _ if may_convert => (random, Layout::Stamped { last_lap: self.shared.rt.random() }),
+                _ if blanks => (blanked_salt(old.listing.id, random), Layout::Blanked),
+                _ => (random, Layout::Bare),
+            };
+            let spare = Segment::new(Listing { salt, ..old.listing }, layout, old.file, 0);
+            match layout {
+                Layout::Bare => bare.push(spare),
+                _ => self.blanker.push(spare, stamped_before),
+            }
+        }
+        if !blanks {
+            self.save(bare).await?;
         }
         self.blanker.report(&self.shared);
         Ok(())
@@ -373,25 +402,26 @@ impl Janitor {
     }
 
     /// Saves the manifest with `spares` added, and then gives them to the writer.
-    async fn save(&mut self, spares: Vec<Spare>) -> Result<(), FileError> {
-        let mut manifest = self.describe(&self.shared.state.borrow());
-        manifest.segments.extend(spares.iter().map(|(listing, _)| listing));
-        self.manifest.save(&manifest).await?;
-        self.cluster = manifest.cluster;
+    async fn save(&mut self, spares: Vec<Segment>) -> Result<(), FileError> {
+        let (manifest, layouts) = self.describe(&self.shared.state.borrow(), &spares);
+        let Manifest { cluster, epoch, sealed_before, .. } = manifest;
+        self.manifest.save(manifest, &layouts).await?;
+        self.cluster = cluster;
         self.last_save = self.shared.rt.now();
         let state = &mut *self.shared.state.borrow_mut();
-        state.sealed_before = manifest.sealed_before;
-        state.saved_epoch = manifest.epoch;
-        let spares = spares.into_iter().map(|(listing, file)| Segment::new(listing, file, state.next_serial));
-        state.index.segments.extend(spares);
+        state.sealed_before = sealed_before;
+        state.saved_epoch = epoch;
+        let first_serial = state.next_serial;
+        state.index.segments.extend(spares.into_iter().map(|spare| Segment { first_serial, ..spare }));
         self.shared.work_queued.notify();
         Ok(())
     }
 
-    fn describe(&self, state: &State) -> Manifest {
+    fn describe(&self, state: &State, spares: &[Segment]) -> (Manifest, Vec<Layout>) {
         let segments = &state.index.segments;
-        Manifest {
-            segments: segments.iter().map(|segment| segment.listing).collect(),
+        let (listings, layouts) = segments.iter().chain(spares).map(|it| (it.listing, it.layout)).unzip();
+        let manifest = Manifest {
+            segments: listings,
             first_serial: segments.front().map_or(state.next_serial, |oldest| oldest.first_serial),
             sealed_before: state.next_serial,
             damaged: self.damaged,
@@ -401,6 +431,7 @@ impl Janitor {
                 true => state.dropped.clone(),
                 false => Dropped::default(),
             },
-        }
+        };
+        (manifest, layouts)
     }
 }

@@ -1,8 +1,9 @@
 //! The durable ordered map behind all of a keeper's logs.
 //!
 //! Operations are queued, and the **writer** commits all that are waiting as one **frame**, with one
-//! write and one sync. Frames fill **segments**, files that were **blanked** beforehand, so that a
-//! sync has no metadata to commit and unwritten space can be told from a lost frame.
+//! write and one sync. Frames fill a ring of **segments**, files that are filled once when they are made, so that a
+//! sync has no metadata to commit. Each **lap** through a segment puts its own **stamp** in every sector, so
+//! what is yet to be written can be told from a lost frame.
 //! Segments retire strictly oldest first, which is why a removal can't
 //! be forgotten while what it removed is still on the drive. The **cleaner** copies forward what is
 //! still live in the oldest, and the **janitor** makes, recycles and deletes segments, recording them
@@ -18,6 +19,7 @@ mod frame;
 mod incarnation;
 mod index;
 mod janitor;
+mod layout;
 mod manifest;
 mod queue;
 mod reader;
@@ -184,6 +186,15 @@ impl Wal {
     /// Has segments blanked from now on, and replaces those that aren't. New files are blanked from the start.
     pub fn begin_blanking(&self) {
         if !std::mem::replace(&mut self.shared.state.borrow_mut().blanks, true) {
+            self.shared.upkeep_due.notify();
+        }
+    }
+
+    /// Has segments stamped from now on, and replaces those that aren't, as room allows. No release before format 12
+    /// can open the files after that.
+    pub fn begin_stamping(&self) {
+        self.begin_blanking();
+        if !std::mem::replace(&mut self.shared.state.borrow_mut().stamps, true) {
             self.shared.upkeep_due.notify();
         }
     }

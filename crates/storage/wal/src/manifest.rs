@@ -10,12 +10,17 @@ use kelpie_env::{ALIGNMENT, File, FileError, Folder, Witness};
 use kelpie_types::{ClusterId, EpochId, codec, crc32c};
 use serde::{Deserialize, Serialize};
 
+use crate::blank::blanked_salt;
 use crate::frame::COUNT_MAX;
+use crate::layout::Layout;
 use crate::{Dropped, OpenError, bad_sectors};
 
 /// Every format starts with the magic, its number, a length and, after that many bytes, a checksum.
 const MAGIC: &[u8; 8] = b"KelpWal\n";
+/// It is written for as long as no segment is stamped, so that the last release can read it.
 const FORMAT: u32 = 2;
+/// The segments follow the rest, as [`PackedListing`]s.
+const FORMAT_WITH_STAMPS: u32 = 3;
 /// It lacks the last two fields. Every open saves the manifest before it writes anything else, which converts it.
 const FORMAT_WITHOUT_EPOCH: u32 = 1;
 const NAMES: [&str; 2] = ["wal.a", "wal.b"];
@@ -38,9 +43,43 @@ impl Listing {
         format!("{SEGMENT_PREFIX}{:016x}", self.id)
     }
 
+    fn layout_without_stamps(&self) -> Layout {
+        if self.salt == blanked_salt(self.id, self.salt) { Layout::Blanked } else { Layout::Bare }
+    }
+
     pub fn id_of(file_name: &str) -> Option<u64> {
         let id = u64::from_str_radix(file_name.strip_prefix(SEGMENT_PREFIX)?, 16).ok()?;
         (Self { id, size: 0, salt: 0 }.file_name() == file_name).then_some(id)
+    }
+}
+
+/// Random numbers are shorter as bytes, which leaves room for the last lap's.
+#[derive(Serialize, Deserialize)]
+struct PackedListing {
+    id: [u8; 8],
+    pages: u32,
+    salt: [u8; 8],
+    last_lap: Option<[u8; 8]>,
+}
+
+impl PackedListing {
+    fn new(listing: &Listing, layout: Layout) -> Self {
+        Self {
+            id: listing.id.to_le_bytes(),
+            pages: (listing.size / ALIGNMENT as u64).try_into().expect("a segment is read whole at a start"),
+            salt: listing.salt.to_le_bytes(),
+            last_lap: match layout {
+                Layout::Stamped { last_lap } => Some(last_lap.to_le_bytes()),
+                Layout::Bare | Layout::Blanked => None,
+            },
+        }
+    }
+
+    fn unpack(&self) -> (Listing, Layout) {
+        let (id, salt) = (u64::from_le_bytes(self.id), u64::from_le_bytes(self.salt));
+        let listing = Listing { id, size: u64::from(self.pages) * ALIGNMENT as u64, salt };
+        let stamped = self.last_lap.map(|salt| Layout::Stamped { last_lap: u64::from_le_bytes(salt) });
+        (listing, stamped.unwrap_or_else(|| listing.layout_without_stamps()))
     }
 }
 
@@ -63,7 +102,8 @@ pub struct Manifest {
 }
 
 pub enum Loaded {
-    Intact(Manifest),
+    /// With the layout of each segment.
+    Intact(Manifest, Vec<Layout>),
     /// Neither copy can be read, though a save had once been completed.
     Ruined,
     Absent,
@@ -81,7 +121,7 @@ pub async fn peek(folder: &dyn Folder) -> Result<Option<Manifest>, FileError> {
         let bytes = folder.open(name).await?.read_uncached(0, FILE_SIZE).await.unwrap_or_default();
         copies.extend(decode(&bytes).ok().flatten());
     }
-    Ok(copies.into_iter().max_by_key(|(saves, _)| *saves).map(|(_, manifest)| manifest))
+    Ok(copies.into_iter().max_by_key(|(saves, ..)| *saves).map(|(_, manifest, _)| manifest))
 }
 
 impl ManifestFiles {
@@ -101,23 +141,34 @@ impl ManifestFiles {
         }
         folder.sync().await?;
         let copies = copies.into_iter().enumerate().filter_map(|(which, copy)| Some((which, copy?)));
-        let Some((best, (saves, manifest))) = copies.max_by_key(|(_, (saves, _))| *saves) else {
+        let Some((best, (saves, manifest, layouts))) = copies.max_by_key(|(_, (saves, ..))| *saves) else {
             let was_saved = contents[1].iter().any(|&byte| byte != 0);
             return Ok((Self { files, saves: 0 }, if was_saved { Loaded::Ruined } else { Loaded::Absent }));
         };
         files.swap(best, 1);
-        Ok((Self { files, saves }, Loaded::Intact(manifest)))
+        Ok((Self { files, saves }, Loaded::Intact(manifest, layouts)))
     }
 
-    pub async fn save(&mut self, manifest: &Manifest) -> Result<(), FileError> {
+    pub async fn save(&mut self, manifest: Manifest, layouts: &[Layout]) -> Result<(), FileError> {
         self.saves += 1;
-        let bytes = envelop(FORMAT, &codec::encode(&(self.saves, manifest)));
-        assert!(bytes.len() <= FILE_SIZE, "{} segments are too many", manifest.segments.len());
+        let bytes = encode(self.saves, manifest, layouts);
+        assert!(bytes.len() <= FILE_SIZE, "{} segments are too many", layouts.len());
         for file in &self.files {
             file.write_synced(0, vec![bytes.clone()]).await?;
         }
         Ok(())
     }
+}
+
+fn encode(saves: u64, mut manifest: Manifest, layouts: &[Layout]) -> Bytes {
+    assert_eq!(manifest.segments.len(), layouts.len());
+    if !layouts.iter().any(|layout| layout.is_stamped()) {
+        return envelop(FORMAT, &codec::encode(&(saves, manifest)));
+    }
+    let listings = std::mem::take(&mut manifest.segments);
+    let packed =
+        Vec::from_iter(listings.iter().zip(layouts).map(|(it, &layout)| PackedListing::new(it, layout)));
+    envelop(FORMAT_WITH_STAMPS, &codec::encode(&(saves, manifest, packed)))
 }
 
 fn envelop(format: u32, payload: &[u8]) -> Bytes {
@@ -138,21 +189,37 @@ fn unwrap_envelope(bytes: &[u8]) -> Option<(u32, &[u8])> {
     (rest.try_get_u32_le().ok()? == crc32c(covered)).then_some((format, payload))
 }
 
-fn is_possible((saves, manifest): &(u64, Manifest)) -> bool {
+/// The count of saves, the manifest, and its segments' layouts.
+type Contents = (u64, Manifest, Vec<Layout>);
+
+fn is_possible((saves, manifest, _): &Contents) -> bool {
     [*saves, manifest.first_serial, manifest.sealed_before].iter().all(|&count| count < COUNT_MAX)
         && manifest.segments.iter().all(|listing| listing.size.is_multiple_of(ALIGNMENT as u64))
 }
 
-fn decode(bytes: &[u8]) -> Result<Option<(u64, Manifest)>, OpenError> {
-    match unwrap_envelope(bytes) {
-        Some((FORMAT, payload)) => Ok(codec::decode(payload).ok().filter(is_possible)),
+fn decode(bytes: &[u8]) -> Result<Option<Contents>, OpenError> {
+    let without_stamps = |payload: &[u8]| {
+        let (saves, manifest): (u64, Manifest) = codec::decode(payload).ok()?;
+        let layouts = manifest.segments.iter().map(Listing::layout_without_stamps).collect();
+        Some((saves, manifest, layouts))
+    };
+    let with_stamps = |payload: &[u8]| {
+        let (saves, manifest, packed): (u64, Manifest, Vec<PackedListing>) = codec::decode(payload).ok()?;
+        let (segments, layouts) = packed.iter().map(PackedListing::unpack).unzip();
+        Some((saves, Manifest { segments, ..manifest }, layouts))
+    };
+    let contents = match unwrap_envelope(bytes) {
+        Some((FORMAT_WITH_STAMPS, payload)) => with_stamps(payload),
+        Some((FORMAT, payload)) => without_stamps(payload),
         Some((FORMAT_WITHOUT_EPOCH, payload)) => {
-            let rest = codec::encode(&(None::<EpochId>, Dropped::default()));
-            Ok(codec::decode(&[payload, &rest].concat()).ok().filter(is_possible))
+            without_stamps(&[payload, &codec::encode(&(None::<EpochId>, Dropped::default()))].concat())
         }
-        Some((found, _)) if found > FORMAT => Err(OpenError::NewerFormat { found, supported: FORMAT }),
-        _ => Ok(None),
-    }
+        Some((found, _)) if found > FORMAT_WITH_STAMPS => {
+            return Err(OpenError::NewerFormat { found, supported: FORMAT_WITH_STAMPS });
+        }
+        _ => None,
+    };
+    Ok(contents.filter(is_possible))
 }
 
 #[cfg(test)]
@@ -161,8 +228,8 @@ mod tests {
 
     #[test]
     fn a_newer_format_is_refused_but_a_flipped_format_number_is_only_damage() {
-        let newer = envelop(FORMAT + 1, b"anything");
-        assert!(matches!(decode(&newer), Err(OpenError::NewerFormat { found: 3, supported: 2 })));
+        let newer = envelop(FORMAT_WITH_STAMPS + 1, b"anything");
+        assert!(matches!(decode(&newer), Err(OpenError::NewerFormat { found: 4, supported: 3 })));
         let mut flipped = envelop(FORMAT, &codec::encode(&(1u64, Manifest::default()))).to_vec();
         assert!(matches!(decode(&flipped), Ok(Some(_))));
         flipped[MAGIC.len()] ^= 2;
@@ -178,7 +245,18 @@ mod tests {
             dropped: Dropped::Of(logs.collect()),
             ..Manifest::default()
         };
-        assert!(envelop(FORMAT, &codec::encode(&(u64::MAX, manifest))).len() <= FILE_SIZE);
+        assert!(envelop(FORMAT, &codec::encode(&(u64::MAX, &manifest))).len() <= FILE_SIZE);
+
+        let segments =
+            vec![Listing { size: u64::from(u32::MAX) * ALIGNMENT as u64, ..listing }; SEGMENTS_MAX];
+        let layouts = [Layout::Stamped { last_lap: u64::MAX }; SEGMENTS_MAX];
+        let bytes = encode(COUNT_MAX - 1, Manifest { segments: segments.clone(), ..manifest }, &layouts);
+        let (_, found, found_layouts) = decode(&bytes).unwrap().unwrap();
+        assert!(
+            unwrap_envelope(&bytes).unwrap().1.len() <= FILE_SIZE - 256,
+            "no room is left for the labels"
+        );
+        assert!(found.segments == segments && found_layouts == layouts);
     }
 
     #[test]

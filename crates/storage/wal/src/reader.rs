@@ -117,9 +117,9 @@ pub async fn read_once(shared: &Shared, key: Key) -> Result<Option<Bytes>, ReadE
 /// What the drive really holds at each place, intact or not, or `None` if a segment retired meanwhile
 /// and may be overwritten. Places that are near each other share a read.
 pub async fn fetch(shared: &Shared, mut places: &[Place]) -> Result<Option<Vec<Bytes>>, FileError> {
-    let file_of =
-        |place: &Place| shared.state.borrow().index.segment(place.segment).map(|it| it.file.clone());
-    let end_of = |place: &Place| place.offset + u64::from(place.part.length);
+    let file_of = |place: &Place| {
+        shared.state.borrow().index.segment(place.segment).map(|it| (it.file.clone(), it.layout))
+    };
     let mut parts = Vec::with_capacity(places.len());
     while let Some(first) = places.first() {
         if first.part.length == 0 {
@@ -132,31 +132,32 @@ pub async fn fetch(shared: &Shared, mut places: &[Place]) -> Result<Option<Vec<B
         let is_near = |pair: &&[Place]| {
             !is_unsound
                 && pair[0].gap_to(&pair[1]).is_some_and(|gap| gap <= GAP_MAX)
-                && end_of(&pair[1]) - first.offset <= READ_SIZE_MAX
+                && pair[1].extent().end - first.offset <= READ_SIZE_MAX
         };
         let run;
         (run, places) = places.split_at(1 + places.windows(2).take_while(is_near).count());
-        let start = first.offset - first.offset % ALIGNMENT as u64;
-        let length = ((end_of(&run[run.len() - 1]) - start) as usize).next_multiple_of(ALIGNMENT);
-        let Some(file) = file_of(first) else { return Ok(None) };
-        let part_of = |bytes: &Bytes, it: &Place| {
-            bytes.slice((it.offset - start) as usize..(end_of(it) - start) as usize)
-        };
+        let Some((file, layout)) = file_of(first) else { return Ok(None) };
+        let pages = layout.pages(first.offset..run[run.len() - 1].extent().end);
+        let (start, length) = (layout.capacity(pages.start), (pages.end - pages.start) as usize);
         let unmarked = || run.iter().filter(|it| it.part.checksum.is_some());
-        let is_good = |bytes: &Bytes| unmarked().all(|it| it.part.is_intact(&part_of(bytes, it)));
-        let result = match file.read(start, length).await {
-            Ok(bytes) if is_good(&bytes) => Ok(bytes),
-            _ => shared.witness.read_surely(&*file, start, length, is_good).await,
+        let is_good = |payload: &Bytes| unmarked().all(|it| it.part.is_intact(&payload[it.within(start)]));
+        let result = match file.read(pages.start, length).await.map(|bytes| layout.payload(bytes)) {
+            Ok(payload) if is_good(&payload) => Ok(payload),
+            _ => {
+                let has_good_payload = |bytes: &Bytes| is_good(&layout.payload(bytes.clone()));
+                let read = shared.witness.read_surely(&*file, pages.start, length, has_good_payload).await;
+                read.map(|bytes| layout.payload(bytes))
+            }
         };
         if file_of(first).is_none() {
             return Ok(None);
         }
-        let bytes = result?;
+        let payload = result?;
         // A controller in trouble may repeat zeros for ever. If they are real, the next start will say so.
-        if bytes.iter().all(|&byte| byte == 0) && !is_good(&bytes) {
+        if payload.iter().all(|&byte| byte == 0) && !is_good(&payload) {
             return Err(FileError::Failed("a record reads as zeros".into()));
         }
-        parts.extend(run.iter().map(|it| part_of(&bytes, it)));
+        parts.extend(run.iter().map(|it| payload.slice(it.within(start))));
     }
     Ok(Some(parts))
 }

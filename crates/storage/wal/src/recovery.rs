@@ -26,10 +26,11 @@ use kelpie_types::{Incarnation, LogId};
 
 use crate::bad_sectors::BAD_PAGES_MAX;
 use crate::blank::Blank;
-use crate::frame::{Frame, FrameId, Record};
+use crate::frame::{Frame, FrameId, Lap, Record};
 use crate::incarnation::Progress;
 use crate::index::{Index, Segment};
 use crate::janitor::{Janitor, write_zeros};
+use crate::layout::{Layout, SECTOR, has_stamp};
 use crate::manifest::{Listing, Loaded, Manifest, ManifestFiles, SEGMENT_PREFIX};
 use crate::state::{Shared, State};
 use crate::writer::FRAME_SIZE_MAX;
@@ -69,6 +70,8 @@ struct Replay {
     applied_end: Spot,
     /// Pages on bad sectors.
     bad_pages: Vec<Spot>,
+    /// For each segment, the first sector that hasn't its lap's stamp.
+    stamped_before: Vec<u64>,
     /// What isn't blank after the last frame seen, in segments that were blanked.
     leftovers: Vec<Wipe>,
     /// A later frame than that may begin among those.
@@ -93,19 +96,19 @@ pub async fn recover(
     let (manifest_files, loaded) = ManifestFiles::open(&witness, &*folder).await?;
     let mut unlisted = folder.list().await?;
     unlisted.retain(|name| name.starts_with(SEGMENT_PREFIX));
-    let manifest = match loaded {
-        Loaded::Intact(manifest) => manifest,
-        Loaded::Ruined => Manifest { damaged: true, ..Manifest::default() },
-        Loaded::Absent => Manifest { damaged: !unlisted.is_empty(), ..Manifest::default() },
+    let (manifest, layouts) = match loaded {
+        Loaded::Intact(manifest, layouts) => (manifest, layouts),
+        Loaded::Ruined => (Manifest { damaged: true, ..Manifest::default() }, Vec::new()),
+        Loaded::Absent => (Manifest { damaged: !unlisted.is_empty(), ..Manifest::default() }, Vec::new()),
     };
 
     let mut replay =
         Replay { next_serial: manifest.first_serial, is_incomplete: manifest.damaged, ..Replay::default() };
-    for listing in &manifest.segments {
+    for (listing, layout) in manifest.segments.iter().zip(layouts) {
         match unlisted.binary_search(&listing.file_name()) {
             Ok(at) => {
                 unlisted.remove(at);
-                replay.scan(&witness, &*folder, *listing).await?;
+                replay.scan(&witness, &*folder, *listing, layout).await?;
             }
             Err(_) => replay.note_damage("a segment is missing"),
         }
@@ -137,7 +140,8 @@ pub async fn recover(
         }
     }
     let state = State {
-        blanks: index.segments.is_empty() || index.segments.iter().any(|it| it.listing.is_blanked()),
+        blanks: index.segments.is_empty() || index.segments.iter().any(|it| it.layout != Layout::Bare),
+        stamps: index.segments.iter().any(|it| it.layout.is_stamped()),
         dropped: dropped.clone(),
         cluster: manifest.cluster,
         epoch: manifest.epoch,
@@ -174,6 +178,7 @@ impl Replay {
         witness: &Witness,
         folder: &dyn Folder,
         mut listing: Listing,
+        layout: Layout,
     ) -> Result<(), FileError> {
         let file = folder.open(&listing.file_name()).await?;
         if file.size() < listing.size {
@@ -182,7 +187,7 @@ impl Replay {
         }
         // After a mere kill, the last frame may be only in the page cache.
         file.sync().await?;
-        let blank = Blank::of(listing);
+        let blank = Blank::of(listing, layout);
         // A power cut can spoil all of the frame that was being written.
         let bad_pages_max = BAD_PAGES_MAX + blank.as_ref().map_or(0, |_| FRAME_SIZE_MAX as usize / ALIGNMENT);
         // Always twice: a bad read of the last frame would look just like its never having been written.
@@ -191,16 +196,19 @@ impl Replay {
                 .await?;
         let segment = self.index.segments.len();
         self.bad_pages.extend(bad_pages.into_iter().map(|offset| Spot { segment, offset }));
-        self.index.segments.push_back(Segment::new(listing, file, self.next_serial));
+        self.index.segments.push_back(Segment::new(listing, layout, file, self.next_serial));
+        let stamped = bytes.chunks(SECTOR).take_while(|sector| has_stamp(sector, listing.salt));
+        self.stamped_before.push((stamped.count() * SECTOR) as u64);
+        let payload = layout.payload(bytes.clone());
         let (mut offset, mut end) = (0, 0);
-        while let Some(mut frame) = Frame::find(&bytes, listing.salt, offset) {
+        while let Some(mut frame) = Frame::find(&payload, Lap { salt: listing.salt, layout }, offset) {
             offset = frame.extent.end;
             if frame.id.serial != self.next_serial {
                 self.note_damage("frames are missing or out of place");
             }
             if frame.id.serial >= self.next_serial {
                 self.next_serial = frame.id.serial + 1;
-                let bodies_are_sound = frame.verify(&bytes);
+                let bodies_are_sound = frame.verify(&payload);
                 let pages = &bytes[frame.extent.start as usize..frame.extent.end as usize];
                 let is_unfinished =
                     !bodies_are_sound && blank.as_ref().is_some_and(|it| it.is_any_sector_of(pages));
@@ -238,8 +246,11 @@ impl Replay {
     /// After the last segment: judges the tail and the entries, and says what must be wiped.
     fn finish(&mut self, sealed_before: u64) -> Result<Vec<Wipe>, FileError> {
         let torn = self.settle_tail(sealed_before);
-        if self.bad_pages_past_end().any(|page| !self.index.segments[page.segment].listing.is_blanked()) {
+        if self.bad_pages_past_end().any(|page| self.index.segments[page.segment].layout == Layout::Bare) {
             self.note_damage("a bad sector may hide the last frame");
+        }
+        for (segment, &stamped_before) in self.index.segments.iter_mut().zip(&self.stamped_before) {
+            segment.lacks_stamps = stamped_before < segment.filled;
         }
         self.index.free_strays();
         let is_ruined = |&key: &Key| self.index.look_up(key).is_some_and(|(_, is_sound)| !is_sound);
@@ -280,8 +291,8 @@ impl Replay {
 
     /// Makes the stretch as it was before any frame was written there.
     fn unwrite(&self, segment: usize, extent: Range<u64>) -> Wipe {
-        let Segment { file, listing, .. } = &self.index.segments[segment];
-        Wipe { file: file.clone(), extent, blank: Blank::of(*listing) }
+        let segment = &self.index.segments[segment];
+        Wipe { file: segment.file.clone(), extent, blank: segment.blank() }
     }
 
     fn log_changed_by(&self, record: &Record) -> Option<LogId> {

@@ -7,11 +7,12 @@
 use std::rc::Rc;
 
 use bytes::Bytes;
-use kelpie_env::{ALIGNMENT, File, FileError, yield_now};
+use kelpie_env::{File, FileError, yield_now};
 use kelpie_types::Set;
 
-use crate::frame::{Frame, PART_SIZE_MAX};
+use crate::frame::{Frame, Lap, PART_SIZE_MAX};
 use crate::index::Place;
+use crate::layout::Layout;
 use crate::manifest::Listing;
 use crate::reader::READ_SIZE_MAX;
 use crate::state::{Shared, State};
@@ -61,18 +62,18 @@ pub async fn reread(shared: &Shared) -> Result<Condition, FileError> {
 /// Only the frames that were durable before the read are judged. Those stay as they are for as long as the segment
 /// is listed with the same salt, so nothing that is read counts unless it still is.
 async fn examine(shared: &Shared, listing: Listing) -> Result<Option<Vec<u64>>, FileError> {
-    let look_up = || -> Option<(u64, Rc<dyn File>, u64)> {
+    let look_up = || -> Option<(u64, Rc<dyn File>, Lap, u64)> {
         let index = &shared.state.borrow().index;
         let (number, segment) =
             (index.oldest..).zip(&index.segments).find(|(_, it)| it.listing == listing)?;
-        Some((number, segment.file.clone(), segment.filled))
+        Some((number, segment.file.clone(), segment.lap(), segment.layout.capacity(segment.filled)))
     };
-    let Some((_, file, filled)) = look_up() else { return Ok(None) };
+    let Some((_, file, lap @ Lap { layout, .. }, filled)) = look_up() else { return Ok(None) };
     // What is cut off reads as zeros, but a start can't tell that it had no frame.
     let is_short = file.size_uncached().await? < listing.size;
     if !is_short {
-        match read_in_pieces(&*file, listing.size).await {
-            Ok(bytes) if has_all_frames(&bytes[..filled as usize], listing.salt).await => return Ok(None),
+        match read_in_pieces(&*file, layout, listing.size).await {
+            Ok(bytes) if has_all_frames(&bytes[..filled as usize], lap).await => return Ok(None),
             Err(_) if shared.witness.has_bad_sector(&*file, 0, listing.size as usize).await => {
                 shared.has_met_bad_sector.set(true);
             }
@@ -86,9 +87,10 @@ async fn examine(shared: &Shared, listing: Listing) -> Result<Option<Vec<u64>>, 
         bad_sectors::BAD_PAGES_MAX,
         |_| false,
     )
-    .await;
+    .await
+    .map(|(bytes, bad_pages)| (layout.payload(bytes), bad_pages));
     let has_frames = match &read {
-        Ok((bytes, _)) => has_all_frames(&bytes[..filled as usize], listing.salt).await,
+        Ok((bytes, _)) => has_all_frames(&bytes[..filled as usize], lap).await,
         Err(_) => false,
     };
     let has_many_bad_sectors =
@@ -97,7 +99,7 @@ async fn examine(shared: &Shared, listing: Listing) -> Result<Option<Vec<u64>>, 
     let is_judged = |place: &&Place| place.segment == number && place.offset < filled;
     if has_many_bad_sectors {
         let judged = shared.state.borrow().index.places().filter(is_judged).cloned().collect();
-        let ruined = read_one_by_one(shared, &*file, judged).await;
+        let ruined = read_one_by_one(shared, &*file, layout, judged).await;
         return Ok(look_up().map(|_| ruined));
     }
     let (bytes, bad_pages) = read?;
@@ -106,45 +108,45 @@ async fn examine(shared: &Shared, listing: Listing) -> Result<Option<Vec<u64>>, 
         return Ok(None);
     }
     let is_ruined = |place: &&Place| {
-        let (start, end) = (place.offset, place.offset + u64::from(place.part.length));
-        let is_unreadable = bad_pages.iter().any(|&page| page < end && start < page + ALIGNMENT as u64);
-        start < end && (is_unreadable || !place.part.is_intact(&bytes[start as usize..end as usize]))
+        let is_unreadable = bad_pages.iter().any(|page| layout.pages(place.extent()).contains(page));
+        place.part.length > 0 && (is_unreadable || !place.part.is_intact(&bytes[place.within(0)]))
     };
     let index = &shared.state.borrow().index;
     Ok(Some(index.places().filter(is_judged).filter(is_ruined).map(|place| place.part.id.put).collect()))
 }
 
 /// Reads parts as the cleaner would from an unsound segment, and gives the puts of those that don't read well.
-async fn read_one_by_one(shared: &Shared, file: &dyn File, places: Vec<Place>) -> Vec<u64> {
+async fn read_one_by_one(shared: &Shared, file: &dyn File, layout: Layout, places: Vec<Place>) -> Vec<u64> {
     let mut ruined = Vec::new();
-    for Place { part, offset, .. } in places.iter().filter(|place| place.part.length > 0) {
-        let skipped = *offset as usize % ALIGNMENT;
-        let end = skipped + part.length as usize;
-        let is_intact = |bytes: &Bytes| part.is_intact(&bytes[skipped..end]);
-        let (start, length) = (offset - skipped as u64, end.next_multiple_of(ALIGNMENT));
-        if !shared.witness.read_surely(file, start, length, is_intact).await.is_ok_and(|it| is_intact(&it)) {
-            ruined.push(part.id.put);
+    for place in places.iter().filter(|place| place.part.length > 0) {
+        let pages = layout.pages(place.extent());
+        let within = place.within(layout.capacity(pages.start));
+        let is_intact = |bytes: &Bytes| place.part.is_intact(&layout.payload(bytes.clone())[within.clone()]);
+        let read =
+            shared.witness.read_surely(file, pages.start, (pages.end - pages.start) as usize, is_intact);
+        if !read.await.is_ok_and(|it| is_intact(&it)) {
+            ruined.push(place.part.id.put);
         }
     }
     ruined
 }
 
-async fn read_in_pieces(file: &dyn File, length: u64) -> Result<Vec<u8>, FileError> {
+/// Gives the payload.
+async fn read_in_pieces(file: &dyn File, layout: Layout, length: u64) -> Result<Vec<u8>, FileError> {
     let mut bytes = Vec::with_capacity(length as usize);
     for offset in (0..length).step_by(READ_SIZE_MAX as usize) {
-        bytes.extend_from_slice(
-            &file.read_uncached(offset, READ_SIZE_MAX.min(length - offset) as usize).await?,
-        );
+        let pages = file.read_uncached(offset, READ_SIZE_MAX.min(length - offset) as usize).await?;
+        bytes.extend_from_slice(&layout.payload(pages));
     }
     Ok(bytes)
 }
 
-/// Whether frames with sound bodies lie end to end through all of `bytes`.
-async fn has_all_frames(bytes: &[u8], salt: u64) -> bool {
+/// Whether frames with sound bodies lie end to end through all of the payload.
+async fn has_all_frames(payload: &[u8], lap: Lap) -> bool {
     let mut offset = 0;
-    while offset < bytes.len() as u64 {
-        let Some(mut frame) = Frame::find(bytes, salt, offset) else { return false };
-        if frame.extent.start != offset || !frame.verify(bytes) {
+    while lap.layout.capacity(offset) < payload.len() as u64 {
+        let Some(mut frame) = Frame::find(payload, lap, offset) else { return false };
+        if frame.extent.start != offset || !frame.verify(payload) {
             return false;
         }
         offset = frame.extent.end;

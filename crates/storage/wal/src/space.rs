@@ -40,7 +40,7 @@ const JOURNAL_COMMIT_SIZE: u64 = 16 << 10;
 const FRAME_SIZE_SMOOTHING: u64 = 512;
 
 pub const TICK: Duration = Duration::from_secs(1);
-/// Logs are trimmed in bursts. Space freed by one is held this long, rather than zeroed all over again.
+/// Logs are trimmed in bursts. Space freed by one is held this long, rather than blanked all over again.
 const TICKS_PER_WINDOW: u64 = 60;
 /// The same, on a drive with less free space than this many times the files, where the store may need it.
 const TICKS_PER_SHORT_WINDOW: u64 = 15;
@@ -72,6 +72,8 @@ pub struct Demand {
     written_per_tick: Peak,
     live_bytes: Peak,
     closed_size: Peak,
+    /// What is queued, or waits for room to be.
+    backlog: Peak,
 }
 
 impl Demand {
@@ -90,10 +92,19 @@ impl Demand {
         let has_room = drive_free >= FREE_PER_HELD_MIN * self.closed_size.get();
         if self.ticks_this_window >= if has_room { TICKS_PER_WINDOW } else { TICKS_PER_SHORT_WINDOW } {
             self.ticks_this_window = 0;
-            for peak in [&mut self.written_per_tick, &mut self.live_bytes, &mut self.closed_size] {
+            for peak in
+                [&mut self.written_per_tick, &mut self.live_bytes, &mut self.closed_size, &mut self.backlog]
+            {
                 peak.last_window = std::mem::take(&mut peak.this_window);
             }
         }
+    }
+
+    /// What to hold beyond the most that has lately been in use. A segment that is deleted and made again costs a whole
+    /// blanking, so where there is room a load that merely varies keeps its files.
+    fn slack(&self, drive_free: u64) -> u64 {
+        let slack = self.backlog.get() + 2 * (self.lead() - LEAD_MIN);
+        if drive_free >= FREE_PER_HELD_MIN * (self.closed_size.get() + slack) { slack } else { 0 }
     }
 
     /// How far ahead of the writer to prepare. A fast writer that trims as fast gets its own segments back
@@ -106,6 +117,7 @@ impl Demand {
 pub fn note_peaks(state: &mut State) {
     state.demand.live_bytes.note(state.index.live_bytes());
     state.demand.closed_size.note(closed(state).map(|segment| segment.listing.size).sum());
+    state.demand.backlog.note(state.queue.cost() + state.awaited);
 }
 
 fn closed(state: &State) -> impl Iterator<Item = &Segment> {
@@ -122,7 +134,7 @@ fn unclosed(state: &State) -> impl Iterator<Item = &Segment> {
 
 /// Its end may be wasted, as parts aren't split between segments.
 fn usable(segment: &Segment) -> u64 {
-    (segment.listing.size - segment.filled).saturating_sub(PART_SIZE_MAX as u64)
+    segment.unfilled().saturating_sub(PART_SIZE_MAX as u64)
 }
 
 fn prepared(state: &State) -> u64 {
@@ -284,6 +296,7 @@ pub fn adjustment(state: &State, drive_free: u64) -> Option<Adjustment> {
     // A margin, or segments would come and go as the open one fills.
     let surplus = (held - wanted).min(unspoken - for_puts).saturating_sub(SEGMENT_SIZE_MIN / 2);
     let surplus = surplus.saturating_sub(state.demand.closed_size.get().saturating_sub(closed_size));
+    let surplus = surplus.saturating_sub(state.demand.slack(drive_free));
     let mut spares = state.index.segments.iter().enumerate().skip(state.index.closed + 1);
     let unwanted =
         |spare: &Segment| !fits(spare) || (spare.listing.size <= surplus && state.index.spares() > 1);

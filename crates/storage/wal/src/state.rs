@@ -107,7 +107,9 @@ pub struct State {
     pub demand: Demand,
     /// Segments are to be [blanked](crate::blank) before they are listed.
     pub blanks: bool,
-    /// The size of the segments that will be spares once they are blanked and the manifest is saved.
+    /// And to be [stamped](crate::layout), so that blanking them again takes next to no writing.
+    pub stamps: bool,
+    /// The capacity of the segments that will be spares once they are blanked and the manifest is saved.
     pub recycling: u64,
     pub largest_recycling: u64,
     /// The size of the puts that wait for the files to grow.
@@ -161,6 +163,7 @@ impl State {
             cleaner_is_stuck: false,
             demand: Demand::default(),
             blanks: false,
+            stamps: false,
             recycling: 0,
             largest_recycling: 0,
             awaited: 0,

@@ -3,7 +3,7 @@
 use std::rc::Rc;
 use std::time::Duration;
 
-use bytes::Bytes;
+use bytes::{Bytes, BytesMut};
 use kelpie_env::sabotage::{Rule, broken};
 use kelpie_env::{FileError, Local};
 
@@ -29,7 +29,15 @@ struct Commit {
     write: Local<'static, Result<(), FileError>>,
 }
 
+/// Memory that one frame leaves to the next.
+#[derive(Default)]
+struct Scratch {
+    bodies: Vec<Bytes>,
+    pages: BytesMut,
+}
+
 pub async fn run(shared: Rc<Shared>) {
+    let mut scratch = Scratch::default();
     let has_queued = || (shared.state.borrow().queue.cost() > 0).then_some(());
     loop {
         if has_queued().is_none() {
@@ -40,7 +48,7 @@ pub async fn run(shared: Rc<Shared>) {
             }
             let _ = shared.rt.timeout(RIDE_WAIT, shared.work_queued.until(has_queued)).await;
         }
-        let commit = begin(&shared);
+        let commit = begin(&shared, &mut scratch);
         if let Some(mut commit) = commit {
             shared.state.borrow_mut().writing_since = Some(shared.rt.now());
             shared.or_halt((&mut commit.write).await).await;
@@ -64,7 +72,7 @@ fn open_next_segment(shared: &Shared, state: &mut State) {
     shared.upkeep_due.notify();
 }
 
-fn begin(shared: &Shared) -> Option<Commit> {
+fn begin(shared: &Shared, scratch: &mut Scratch) -> Option<Commit> {
     let state = &mut *shared.state.borrow_mut();
     if state.is_era_unsaved() {
         return None;
@@ -76,7 +84,7 @@ fn begin(shared: &Shared) -> Option<Commit> {
     loop {
         let is_urgent =
             !state.moves.is_empty() && (only_moves || space::is_short(state, shared.folder.free_space()));
-        if let Some(commit) = fill_frame(state, shared.nonce, is_urgent, only_moves) {
+        if let Some(commit) = fill_frame(state, scratch, shared.nonce, is_urgent, only_moves) {
             if space::is_outrun(state) {
                 shared.upkeep_due.notify();
             }
@@ -91,11 +99,17 @@ fn begin(shared: &Shared) -> Option<Commit> {
 }
 
 /// Starts writing as much as fits in the open segment, unless nothing does.
-fn fill_frame(state: &mut State, nonce: u64, moves_are_urgent: bool, only_moves: bool) -> Option<Commit> {
+fn fill_frame(
+    state: &mut State,
+    scratch: &mut Scratch,
+    nonce: u64,
+    moves_are_urgent: bool,
+    only_moves: bool,
+) -> Option<Commit> {
     let open = &state.index.segments[state.index.closed];
-    let room = (open.listing.size - open.filled).min(FRAME_SIZE_MAX).saturating_sub(FRAME_OVERHEAD_MAX);
+    let room = open.unfilled().min(open.layout.capacity(FRAME_SIZE_MAX)).saturating_sub(FRAME_OVERHEAD_MAX);
     let fair_share = state.queue.cost().clamp(MOVES_PER_FRAME, FRAME_SIZE_MAX / 2);
-    let mut items = Vec::new();
+    let mut items = (Vec::new(), std::mem::take(&mut scratch.bodies));
     // Moves go first: they are checked against the index, which knows nothing of the queued records.
     let moved_cost =
         take_moves(state, if moves_are_urgent { room } else { room.min(fair_share) }, &mut items);
@@ -106,29 +120,33 @@ fn fill_frame(state: &mut State, nonce: u64, moves_are_urgent: bool, only_moves:
         }
         queued += 1;
         queued_cost += record.cost();
-        items.push((record, bytes));
+        items.extend([(record, bytes)]);
     }
-    if items.is_empty() {
+    let records;
+    (records, scratch.bodies) = items;
+    if records.is_empty() {
         return None;
     }
     let open = &state.index.segments[state.index.closed];
     let id = FrameId { serial: state.next_serial, nonce };
-    let (frame, parts) = Frame::encode(open.listing.salt, id, open.filled, items);
+    let (frame, pages) =
+        Frame::encode(open.lap(), id, open.filled, records, &scratch.bodies, &mut scratch.pages);
+    scratch.bodies.clear();
     let write = match broken(Rule::SkipLogSync) {
-        true => open.file.write(frame.extent.start, parts),
-        false => open.file.write_synced(frame.extent.start, parts),
+        true => open.file.write(frame.extent.start, vec![pages]),
+        false => open.file.write_synced(frame.extent.start, vec![pages]),
     };
     Some(Commit { frame, queued, queued_cost, moved_cost, write })
 }
 
-fn take_moves(state: &mut State, budget: u64, items: &mut Vec<(Record, Bytes)>) -> u64 {
+fn take_moves(state: &mut State, budget: u64, items: &mut impl Extend<(Record, Bytes)>) -> u64 {
     let mut cost = 0;
     while let Some((place, bytes)) = state.moves.pop_front_if(|(place, _)| cost + place.part.cost() <= budget)
     {
         // It may have been removed or replaced since the cleaner read it.
         if state.index.place_in(place.segment, place.part.id).is_some() {
             cost += place.part.cost();
-            items.push((Record::Part(place.part), bytes));
+            items.extend([(Record::Part(place.part), bytes)]);
         }
     }
     cost

@@ -3,6 +3,7 @@
 //!
 //! The write is a frame of two sectors, each of which has the table. The cut may leave a sector that was being written
 //! unreadable, which is no loss. Afterwards some keepers are harmed, and the operator's word is true.
+//! A sector is blank if it has the last lap's stamp, which [`laps`](crate::laps) justifies.
 
 use kelpie_log::ends::{End, are_doubts_losses};
 use kelpie_log::resume::{Worth, may_go_on};

@@ -10,6 +10,7 @@ mod check;
 pub mod epochs;
 pub mod fences;
 pub mod histories;
+pub mod laps;
 pub mod last_frames;
 pub mod late_writers;
 pub mod log;

@@ -102,6 +102,16 @@ fn last_frames_need_their_rules() {
 }
 
 #[test]
+fn the_last_laps_stamp_proves_what_a_blank_sector_does() {
+    holds(kelpie_model::laps::SUITE);
+}
+
+#[test]
+fn laps_need_their_rules() {
+    needs_its_rules(kelpie_model::laps::SUITE);
+}
+
+#[test]
 fn urls_are_safe() {
     holds(kelpie_model::suite::URLS);
 }

@@ -9,7 +9,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use kelpie_env::Folder;
 
-use crate::contents::{Contents, Edit, PAGE};
+use crate::contents::{Contents, Edit, PAGE, SECTOR};
 use crate::directory::{Directory, Names, Renaming};
 use crate::executor::{Executor, Group};
 use crate::folder::{Lock, Mount};
@@ -288,6 +288,28 @@ impl Drive {
     /// Whether the page has only zeros, or the pattern that a keeper fills its files with.
     pub fn is_unused(page: &[u8]) -> bool {
         page.iter().all(|&byte| byte == 0) || page.chunks(16).all(|unit| unit.starts_with(b"unwrit\n\n"))
+    }
+
+    /// How much of each of the file's sectors isn't the stamp that a keeper's segment may have at their ends.
+    fn sector_payload(name: &str, bytes: &[u8]) -> usize {
+        // Its first sector has a frame, which begins with that same salt.
+        let is_stamped = name.starts_with("wal-") && bytes.get(SECTOR - 8..SECTOR) == bytes.get(..8);
+        if is_stamped { SECTOR - 8 } else { SECTOR }
+    }
+
+    /// Like [`read_file`](Self::read_file), but without a keeper's stamps, so that a block in its log is in one piece.
+    pub fn read_payload(&self, name: &str) -> Option<Vec<u8>> {
+        let bytes = self.read_file(name)?;
+        let used = Self::sector_payload(name, &bytes);
+        Some(Vec::from_iter(bytes.chunks(SECTOR).map(|sector| &sector[..used.min(sector.len())])).concat())
+    }
+
+    /// Where in the file the middle one of these bytes is, if its payload has them.
+    pub fn find_in_payload(&self, name: &str, wanted: &[u8]) -> Option<u64> {
+        let middle =
+            self.read_payload(name)?.windows(wanted.len()).position(|it| it == wanted)? + wanted.len() / 2;
+        let used = Self::sector_payload(name, &self.read_file(name)?);
+        Some((middle / used * SECTOR + middle % used) as u64)
     }
 
     /// Flips a bit of a random byte that isn't zero, in a page that is in use, in a file whose name starts with `prefix`.

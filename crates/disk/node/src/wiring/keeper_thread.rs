@@ -9,6 +9,7 @@ use std::rc::Rc;
 use bytes::Bytes;
 use futures::FutureExt;
 use kelpie_env::{Env, Files, Folder, Local, Message, Remote, ReplyTo, Role, Service, Thread};
+use kelpie_epoch::Feature;
 use kelpie_log::{Keeper, Logs, Permits};
 use kelpie_membership::{Bulletin, Membership};
 use kelpie_peers::{Peers, Sibling};
@@ -118,6 +119,9 @@ async fn run(
             is_attested.set(bulletin.is_attested);
             // So the files name an era before the keeper hears any call of it.
             bulletin.file_label.inspect(|&epoch| wal.set_epoch(epoch));
+            if bulletin.epoch.allows(Feature::StampedSegments) {
+                wal.begin_stamping();
+            }
         }
     };
     let membership = peers.membership();

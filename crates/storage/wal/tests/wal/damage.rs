@@ -55,10 +55,9 @@ fn a_damaged_body_spoils_none_of_the_others_that_share_its_read() {
     assert!(rig.drive.counters().bytes_read - read_before <= 10 * 4096, "they were read one by one");
 
     let body = &rig.model[&key(1, 4)].1;
-    let find =
-        |name: String| Some((rig.drive.read_file(&name)?.windows(4096).position(|it| it == body)?, name));
+    let find = |name: String| Some((rig.drive.find_in_payload(&name, body)?, name));
     let (offset, name) = rig.drive.files().into_iter().find_map(find).unwrap();
-    rig.drive.flip_bit_at(&name, offset as u64 + 2048);
+    rig.drive.flip_bit_at(&name, offset);
     let found = rig.world.run(rig.wal.read_all(LogId(1), &[3, 4, 5].map(Position)));
     let intact = |position| Ok(Some(rig.model[&key(1, position)].1.clone()));
     assert!(found == [intact(3), Err(ReadError::Damaged), intact(5)]);

@@ -10,7 +10,7 @@ use crate::rig::{MIB, Rig, SECOND, key};
 const PAGE: usize = 4096;
 
 /// Syncs a put to log 9, and cuts the power before that is sealed. Gives the file and the pages of its last frame.
-fn write_a_last_frame(rig: &mut Rig, length: u64) -> (String, Vec<u64>) {
+pub fn write_a_last_frame(rig: &mut Rig, length: u64) -> (String, Vec<u64>) {
     rig.sync();
     rig.world.run_for(5 * SECOND);
     rig.put(key(9, 1), length);

@@ -32,7 +32,7 @@ fn no_entry_outlasts_a_power_cut_without_its_era() {
 #[test]
 fn a_manifest_of_format_1_is_converted_although_the_power_fails() {
     let interruptions = (0..100).filter(|&seed| {
-        let mut rig = Rig::new(seed);
+        let mut rig = Rig::without_stamps(seed);
         rig.put(key(1, 1), 100);
         rig.sync();
         rig.world.run_for(10 * SECOND);

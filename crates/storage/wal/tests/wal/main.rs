@@ -6,6 +6,7 @@ mod ends;
 mod eras;
 mod hiccups;
 mod incarnations;
+mod laps;
 mod rereading;
 mod rig;
 mod space;

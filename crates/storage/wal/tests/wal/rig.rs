@@ -61,7 +61,19 @@ fn open(world: &World, machine: &Machine) -> (Wal, Recovered) {
 }
 
 impl Rig {
+    /// One seed in five stays in format 11, as a cluster does until it is upgraded.
     pub fn new(seed: u64) -> Self {
+        if seed % 5 == 4 { Self::without_stamps(seed) } else { Self::with_stamps(seed) }
+    }
+
+    pub fn with_stamps(seed: u64) -> Self {
+        let rig = Self::without_stamps(seed);
+        rig.wal.begin_stamping();
+        rig.world.run_for(SECOND / 10);
+        rig
+    }
+
+    pub fn without_stamps(seed: u64) -> Self {
         let world = World::new(seed);
         let machine = world.machine("keeper");
         let (wal, recovered) = open(&world, &machine);

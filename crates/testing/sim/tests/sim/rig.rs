@@ -196,11 +196,8 @@ pub fn rot_block(cluster: &Cluster, node: usize, number: u64) {
 /// Flips a bit in the first record of a keeper's files that holds `number`.
 pub fn damage_first_record_of(drive: &kelpie_sim_env::Drive, number: u64) {
     let wanted = block(number);
-    let find = |name: String| {
-        let at = drive.read_file(&name)?.windows(BLOCK).position(|bytes| bytes == wanted)?;
-        Some((name, at as u64))
-    };
-    let (file, offset) =
+    let find = |name: String| Some((drive.find_in_payload(&name, &wanted)?, name));
+    let (offset, file) =
         drive.files().into_iter().filter(|it| it.starts_with("wal-")).find_map(find).unwrap();
-    drive.flip_bit_at(&file, offset + 100);
+    drive.flip_bit_at(&file, offset);
 }

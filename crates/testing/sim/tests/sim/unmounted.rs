@@ -51,7 +51,7 @@ async fn lose_power_with_ones_on_survivors(cluster: &Cluster) -> Vec<usize> {
 fn blocks_on(cluster: &Cluster, node: usize, number: u64) -> u64 {
     let (machine, wanted) = (cluster.machine(node), block(number));
     let mut count = 0;
-    for bytes in machine.drive().files().iter().filter_map(|name| machine.drive().read_file(name)) {
+    for bytes in machine.drive().files().iter().filter_map(|name| machine.drive().read_payload(name)) {
         let mut rest = &bytes[..];
         while let Some(at) = rest.windows(wanted.len()).position(|it| it[0] == wanted[0] && it == wanted) {
             (count, rest) = (count + 1, &rest[at + wanted.len()..]);
