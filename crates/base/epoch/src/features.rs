@@ -23,6 +23,8 @@ pub enum Feature {
     FreshTokens,
     /// Keepers' segments with a stamp in each sector, which need no blanking between their uses.
     StampedSegments,
+    /// Labels on snapshots and on disks that are being made, clones of a disk, and a deleted disk that keeps its snapshots.
+    Provisioning,
 }
 
 impl Feature {
@@ -33,6 +35,7 @@ impl Feature {
             Self::Machines => 12,
             Self::BlockRuns => 12,
             Self::StampedSegments => 12,
+            Self::Provisioning => 12,
             Self::LeakedSecrets | Self::FreshTokens => 12,
         }
     }

@@ -70,6 +70,24 @@ pub enum DiskCommand {
     /// Hangs up on the NBD clients that connected before the disk last grew, since they learn a size only as they
     /// connect. QEMU fails a request for that, unless it has a `reconnect-delay`.
     Reconnect,
+    /// Creates the disk with all of this, or not at all.
+    Provision {
+        /// `NAME@SNAP`, or `NAME` for that disk as it is at one point during the call. Without it the disk is empty.
+        #[serde(default)]
+        from: Option<String>,
+        /// At least its source's, which is the default.
+        #[serde(default)]
+        size: Option<u64>,
+        #[serde(default)]
+        labels: std::collections::BTreeMap<String, String>,
+    },
+    /// The snapshot has these labels for life.
+    CreateLabelledSnapshot {
+        snapshot: String,
+        labels: std::collections::BTreeMap<String, String>,
+    },
+    /// Frees the name. Any snapshots stay, with the disk's id and labels, under a name that begins `NAME.deleted-`.
+    DeleteKeepingSnapshots,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
@@ -291,11 +309,11 @@ pub enum Refusal {
     #[error("the cluster has {limit} tokens, counting expired ones, which is the limit; revoke some")]
     TooManyTokens { limit: u64 },
     #[error(
-        "{label:?} is not a valid label: use KEY=VALUE, each of up to 128 letters, digits and . _ - / : @"
+        "{label:?} is not a valid label: use KEY=VALUE, each of up to 128 letters, digits and . _ - / : @, and not the key kelpie/deleted"
     )]
     BadLabel { label: String },
     #[error(
-        "a disk can have {} labels, of {} bytes in all; remove some",
+        "a disk or snapshot can have {} labels, of {} bytes in all; remove some",
         crate::LABELS_MAX,
         crate::LABEL_BYTES_MAX
     )]
@@ -312,6 +330,14 @@ pub enum Refusal {
         "node {node} has as many connections by URLs as it allows, in all or to this token; close some, or choose another node"
     )]
     TooManyConnections { node: String },
+    #[error(
+        "the disk has been deleted, and only its snapshots are left; `kelpie disk clone` makes a disk of one"
+    )]
+    OnlySnapshotsLeft,
+    #[error("the labels of one disk's snapshots can take {limit} bytes in all; delete some that have labels")]
+    TooManySnapshotLabels { limit: u64 },
+    #[error("no such search can be made: {why}")]
+    BadSearch { why: String },
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema, thiserror::Error)]
@@ -432,6 +458,11 @@ pub trait Control: 'static {
     async fn disk(&self, disk: &str) -> Result<DiskDetails, Error>;
     /// Oldest first.
     async fn snapshots(&self, disk: &str) -> Result<Vec<SnapshotInfo>, Error>;
+    /// One page of the snapshots of any disks, by `NAME@SNAP`. It fails rather than leave one out.
+    async fn find_snapshots(
+        &self,
+        filter: &crate::SnapshotFilter,
+    ) -> Result<Vec<crate::FoundSnapshot>, Error>;
     async fn locate(&self, disk: &str, offset: u64) -> Result<Location, Error>;
 
     /// Asks every node, and answers within 2 s whatever they do.

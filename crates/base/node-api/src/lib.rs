@@ -32,15 +32,18 @@ pub use control::{CheckOptions, ClusterCommand, Control, DiskCommand, Error, Lim
 pub use diff::{ChangedRange, DiffPage};
 pub use drives::{DriveAction, DriveCommand, DriveState, DriveStatus, NodeDrives};
 pub use history::{Event, EventKind, Events, TrafficSample};
-pub use listing::{DiskFilter, DiskUsage, LABEL_BYTES_MAX, LABELS_MAX, Labels, UsageMode, check_labels};
+pub use listing::{
+    DELETED_LABEL, DiskFilter, DiskUsage, FoundSnapshot, LABEL_BYTES_MAX, LABELS_MAX, Labels,
+    SNAPSHOTS_PER_PAGE_MAX, SnapshotFilter, UsageMode, check_labels, check_new_labels,
+};
 pub use load::{DiskLoad, DiskTraffic, LoadFilter, LoadOrder, Loads};
 pub use mirror::{MirrorCommand, MirrorInfo};
 pub use names::{DISK_SIZE_MAX, check_export_name, check_name, check_size, is_snapshot};
 pub use reports::*;
 pub use reservation::{
-    Grant, GuestSocket, Leaving, Listeners, Listening, Machine, OutagePolicy, Protocol, RelayFault,
-    ReservationCommand, ReservationInfo, ReservedExport, ReservedNode, SOCKET_SUFFIX, SocketExport, Token,
-    is_for_socket, is_reserved, loggable, name_at,
+    Elsewhere, Grant, GuestSocket, Leaving, Listeners, Listening, Machine, OutagePolicy, Protocol,
+    RelayFault, ReservationCommand, ReservationInfo, ReservedExport, ReservedNode, SOCKET_SUFFIX,
+    SocketExport, Token, is_for_socket, is_reserved, loggable, name_at,
 };
 pub use shares::{Share, Shares, Tenant};
 pub use space::Space;

@@ -12,7 +12,14 @@ use crate::{DiskLoad, DriveStatus, Limits, ReservationInfo};
 pub struct Parent {
     pub id: u64,
     pub disk: String,
+    /// Empty if it was cloned from the disk itself.
     pub snapshot: String,
+}
+
+impl std::fmt::Display for Parent {
+    fn fmt(&self, out: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        write!(out, "{}{}{}", self.disk, if self.snapshot.is_empty() { "" } else { "@" }, self.snapshot)
+    }
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
@@ -60,6 +67,9 @@ pub struct DiskDetails {
     pub version: Option<String>,
     /// Set if it is another cluster's mirror.
     pub mirror: Option<crate::MirrorInfo>,
+    /// Only its snapshots are left.
+    #[serde(default)]
+    pub deleted: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
@@ -73,6 +83,8 @@ pub struct SnapshotInfo {
     pub content_id: String,
     /// Higher for each later snapshot, for as long as the disk's `history_id` stays. Release 0.2.0 doesn't give it.
     pub position: Option<u64>,
+    #[serde(default)]
+    pub labels: BTreeMap<String, String>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]

@@ -99,6 +99,34 @@ pub enum ReservationCommand {
     },
     /// A forced `Detach`, which is refused while the node is up.
     DetachIfDown { node: String },
+    /// Gives `node` a part for the owner's VM, wherever that has been: an `Attach`, or else what `elsewhere` says. The
+    /// owner's ended parts are detached on the way. A repeat returns the same export, and no other owner is disturbed.
+    Follow {
+        node: String,
+        owner: String,
+        socket: Option<GuestSocket>,
+        #[serde(default)]
+        machine: Option<Machine>,
+        /// A migration keeps the source's.
+        outage: Option<OutagePolicy>,
+        #[serde(default)]
+        elsewhere: Elsewhere,
+    },
+}
+
+/// What a caller knows, should its VM have a part at another node that hasn't ended.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum Elsewhere {
+    /// Nothing. The VM may be running there, so the call is refused.
+    #[default]
+    Refuse,
+    /// The VM is migrating from there. This is the word that `Migrate` calls `managed`.
+    Managed,
+    /// The VM is to start afresh. That part is detached if it has no client, or if its node is marked down.
+    TakeOver,
+    /// The VM has been fenced there. That part is detached even if it has a client.
+    Force,
 }
 
 impl ReservationCommand {
@@ -106,7 +134,8 @@ impl ReservationCommand {
         let (Self::Attach { node, .. }
         | Self::Migrate { to: node, .. }
         | Self::Detach { node, .. }
-        | Self::DetachIfDown { node }) = self;
+        | Self::DetachIfDown { node }
+        | Self::Follow { node, .. }) = self;
         node
     }
 }

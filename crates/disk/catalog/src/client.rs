@@ -7,16 +7,18 @@ use std::time::Duration;
 use bytes::Bytes;
 use kelpie_env::Instant;
 use kelpie_log::Unanswered;
-use kelpie_node_api::{DiskFilter, DiskSummary, Error, Refusal, Ticket};
+use kelpie_node_api::{DiskFilter, DiskSummary, Error, Refusal, SnapshotFilter, Ticket};
 use kelpie_types::{Branch, DiskId, LogId, Position, codec};
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::messages::{Answer, Change, Query, Request};
-use crate::shard::{ID_STRIDE, Shard};
+use crate::shard::{ID_STRIDE, Shard, SnapshotDigest, Term};
 use crate::{Catalog, Fate, Listed, Listing, Recalled, SHARDS};
 
 /// So many fit in a query.
 const IDS_PER_QUERY: usize = 128;
+/// The digests of snapshots may take this part of a shard's checkpoint.
+pub(crate) const DIGESTS_SHARE: usize = 16;
 const RETRY: Duration = Duration::from_millis(200);
 /// A shard's owner answered with something that doesn't go with the question.
 pub(crate) const MISMATCH: Unanswered = Unanswered { maybe_done: true };
@@ -227,10 +229,40 @@ impl Catalog {
     pub async fn relist(
         &self,
         summary: DiskSummary,
-        listing: Listing,
+        (listing, digest): (Listing, SnapshotDigest),
         deadline: Instant,
     ) -> Result<(), Unanswered> {
-        self.change(DiskId(summary.id), Change::Relist { draft: summary.into(), listing }, deadline).await
+        let (disk, draft) = (DiskId(summary.id), summary.into());
+        let change = match digest == SnapshotDigest::NONE {
+            true => Change::Relist { draft, listing },
+            false => Change::RelistWithSnapshots { draft, listing, digest, room: self.room_for_digests() },
+        };
+        self.change(disk, change, deadline).await
+    }
+
+    fn room_for_digests(&self) -> u64 {
+        (self.peers.rt().bounds().checkpoint_bytes / DIGESTS_SHARE) as u64
+    }
+
+    /// Every disk with a snapshot that the filter asks for, and perhaps a few more, in order of name.
+    pub async fn may_have_snapshots(
+        &self,
+        filter: &SnapshotFilter,
+        deadline: Instant,
+    ) -> Result<Vec<(String, DiskId)>, Unanswered> {
+        let only = filter.disk_id.map(DiskId);
+        let terms = filter.terms().map(|(key, value)| Term::new(key, value)).collect();
+        let query = Query::MayHaveSnapshots(terms, only);
+        let shards =
+            (0..SHARDS).map(LogId).filter(|&shard| only.is_none_or(|disk| shard_of_disk(disk) == shard));
+        let answers = shards.map(async |shard| match self.ask(shard, query.clone(), deadline).await? {
+            Answer::Names(disks) => Ok(disks),
+            _ => Err(MISMATCH),
+        });
+        let mut disks = futures::future::try_join_all(answers).await?.concat();
+        disks.retain(|(name, disk)| filter.admits_disk(name, disk.0));
+        disks.sort_unstable();
+        Ok(disks)
     }
 
     /// Takes away the name of a disk whose log says that it is deleted, if a salvage has brought that back.
@@ -296,13 +328,18 @@ impl Catalog {
         &self,
         disk: DiskId,
         branch: Branch,
-        listing: Listing,
+        (listing, digest): (Listing, SnapshotDigest),
         is_current: impl AsyncFn() -> bool,
         deadline: Instant,
     ) -> Result<(), Unanswered> {
         let mut replaces = branch;
         loop {
-            let change = Change::Update { disk, listing: listing.clone(), branch, replaces };
+            let (listing, digest, room) = (listing.clone(), digest.clone(), self.room_for_digests());
+            // A log has nothing to digest before format 12.
+            let change = match digest == SnapshotDigest::NONE {
+                true => Change::Update { disk, listing, branch, replaces },
+                false => Change::UpdateWithSnapshots { disk, listing, branch, replaces, digest, room },
+            };
             match self.ask(shard_of_disk(disk), Query::Change(change), deadline).await? {
                 Answer::Changed => return Ok(()),
                 Answer::OtherBranch(other) if is_current().await => replaces = other,

@@ -23,7 +23,7 @@ use kelpie_types::{LogId, Map, Set};
 pub use messages::{Fate, Link, Listed, Listing, claim_of};
 pub use rename::PreparedRename;
 use shard::Shard;
-pub use shard::{Chore, Recalled, is_among};
+pub use shard::{Chore, Recalled, SnapshotDigest, is_among};
 
 pub const SHARDS: u64 = 16;
 

@@ -4,10 +4,12 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
 use kelpie_log::Claim;
-use kelpie_node_api::{DiskFilter, DiskSummary, Error, Parent, check_name};
+use kelpie_node_api::{DiskFilter, DiskSummary, Error, Labels, Parent, check_name, check_new_labels};
 use kelpie_peers::{Call, Handling, Kind};
 use kelpie_types::{Branch, DiskId, LogId, Position, codec};
 use serde::{Deserialize, Serialize};
+
+use crate::shard::{SnapshotDigest, Term};
 
 /// Far more than any query with valid names takes, and far less than a log record may.
 const QUERY_SIZE_MAX: usize = 2 << 10;
@@ -30,15 +32,20 @@ impl Call for Request {
             Some(Change::Branched { .. } | Change::SalvagedV9 { .. } | Change::UpdateV9(..)) => false,
             Some(Change::Reserve(draft)) => {
                 let parent = draft.parent.iter().flat_map(|parent| [&parent.disk, &parent.snapshot]);
-                parent.chain([&draft.name]).all(|name| check_name(name).is_ok())
+                // The clone of a disk names no snapshot.
+                parent
+                    .filter(|name| !name.is_empty())
+                    .chain([&draft.name])
+                    .all(|name| check_name(name).is_ok())
             }
-            Some(Change::Update { listing, .. }) => {
+            Some(Change::Update { listing, .. } | Change::UpdateWithSnapshots { listing, .. }) => {
                 listing.reserved_at.len() <= 2
                     && listing.reserved_at.iter().all(|node| check_name(node).is_ok())
             }
             Some(Change::Naming(
                 NamingChange::BeginRename { to: name, .. } | NamingChange::Link { name, .. },
             )) => check_name(name).is_ok(),
+            Some(Change::Naming(NamingChange::LabelDraft { labels, .. })) => check_new_labels(labels).is_ok(),
             _ => true,
         };
         is_valid && codec::size(&self.query) <= QUERY_SIZE_MAX
@@ -69,6 +76,8 @@ pub(crate) enum Query {
     Summaries(Vec<DiskId>),
     /// A change for a token with this prefix, whose names get only a share of the shard.
     CustomersChange(Change, String),
+    /// The disks that may have a snapshot with all these labels, of all or only of one.
+    MayHaveSnapshots(Vec<Term>, Option<DiskId>),
 }
 
 impl Query {
@@ -127,6 +136,12 @@ pub(crate) enum NamingChange {
         ticket: u64,
         seen: u64,
         labels: BTreeMap<String, Option<String>>,
+        room: u64,
+    },
+    /// The labels that a disk is to be published with.
+    LabelDraft {
+        disk: DiskId,
+        labels: Labels,
         room: u64,
     },
 }
@@ -189,15 +204,36 @@ pub(crate) enum Change {
         salvage: Option<u16>,
     },
     Naming(NamingChange),
+    /// This and the next are for a disk with a digest of its snapshots. `room` is how large all digests may be.
+    UpdateWithSnapshots {
+        disk: DiskId,
+        listing: Listing,
+        branch: Branch,
+        replaces: Branch,
+        digest: SnapshotDigest,
+        room: u64,
+    },
+    RelistWithSnapshots {
+        draft: Draft,
+        listing: Listing,
+        digest: SnapshotDigest,
+        room: u64,
+    },
 }
 
 impl Change {
     /// What only finishes or undoes something that was let in is never held back, since deletes wait for that.
     pub fn claim(&self) -> Claim {
-        use NamingChange::{BeginRename, Disown, EndRename, Label, Link, Unlink, Unlinked};
+        use NamingChange::{BeginRename, Disown, EndRename, Label, LabelDraft, Link, Unlink, Unlinked};
         match self {
-            Self::Reserve(_) | Self::Naming(BeginRename { .. } | Link { .. } | Label { .. }) => Claim::Grow,
-            Self::Refuse { .. } | Self::Relist { .. } | Self::Naming(EndRename { .. }) => Claim::Note,
+            Self::Reserve(_)
+            | Self::Naming(BeginRename { .. } | Link { .. } | Label { .. } | LabelDraft { .. }) => {
+                Claim::Grow
+            }
+            Self::Refuse { .. }
+            | Self::Relist { .. }
+            | Self::RelistWithSnapshots { .. }
+            | Self::Naming(EndRename { .. }) => Claim::Note,
             Self::Publish { .. }
             | Self::Abandon(_)
             | Self::Doubt(_)
@@ -209,6 +245,7 @@ impl Change {
             | Self::Detach { .. }
             | Self::Repeated { .. }
             | Self::Update { .. }
+            | Self::UpdateWithSnapshots { .. }
             | Self::Branched { .. }
             | Self::Naming(Unlink { .. } | Unlinked { .. } | Disown(_)) => Claim::Free,
         }
@@ -284,6 +321,7 @@ pub(crate) enum Answer {
     /// Whether the rename has been carried out, the link is in place, or the labels are set.
     Named(Result<bool, Error>),
     Renamed(Vec<(String, Link)>),
+    Names(Vec<(String, DiskId)>),
 }
 
 /// What a name stands for.

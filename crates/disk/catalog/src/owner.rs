@@ -115,7 +115,7 @@ fn replay(log: LogId, Replay { state, records, .. }: Replay, rt: &Rt) -> Result<
             &codec::decode(&payload.head).map_err(|cause| Unreplayable::UnknownRecord(position, cause))?,
         );
     }
-    Unreplayable::check_size(&shard, rt)?;
+    Unreplayable::check_size(&shard.encode(), rt)?;
     Ok(shard)
 }
 

@@ -14,7 +14,7 @@ use std::time::Duration;
 use futures::{StreamExt, TryStreamExt, stream};
 use kelpie_env::Instant;
 use kelpie_log::Unanswered;
-use kelpie_node_api::{DiskSummary, Error, PATIENCE, Refusal, Ticket};
+use kelpie_node_api::{DiskSummary, Error, Labels, PATIENCE, Refusal, Ticket};
 use kelpie_types::{DiskId, LogId};
 
 use crate::client::{MISMATCH, shard_of_disk, shard_of_name};
@@ -71,7 +71,7 @@ impl Catalog {
             | NamingChange::EndRename { link, .. }
             | NamingChange::Unlinked { link, .. }
             | NamingChange::Disown(link) => shard_of_disk(link.disk),
-            NamingChange::Label { disk, .. } => shard_of_disk(*disk),
+            NamingChange::Label { disk, .. } | NamingChange::LabelDraft { disk, .. } => shard_of_disk(*disk),
         };
         match self.ask(shard, self.rationed(Change::Naming(change), prefix), deadline).await {
             Ok(Answer::Named(outcome)) => outcome,
@@ -189,6 +189,18 @@ impl Catalog {
         self.change_naming_for(prefix, NamingChange::Label { disk, ticket, seen, labels, room }, deadline)
             .await
             .map(drop)
+    }
+
+    /// Gives a reserved disk the labels that it is to be published with, unless the reservation has ended.
+    pub async fn label_draft(
+        &self,
+        disk: DiskId,
+        labels: Labels,
+        prefix: Option<&str>,
+        deadline: Instant,
+    ) -> Result<bool, Error> {
+        self.change_naming_for(prefix, NamingChange::LabelDraft { disk, labels, room: self.room() }, deadline)
+            .await
     }
 
     /// Does a [`Chore::Unlink`](crate::Chore::Unlink).

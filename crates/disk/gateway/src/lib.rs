@@ -52,6 +52,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 pub use audit::{Judgement, garbage};
+pub use background::chores::listing_of;
 pub use commands::claims::claim_of;
 pub use common::Common;
 use disk::Disk;

@@ -142,7 +142,7 @@ impl OpenSnapshot {
                     self.stored.set(None);
                 }
                 // One that lives on for its clones keeps only what they read.
-                found.is_none_or(|it| it.hidden)
+                found.is_none_or(|it| it.is_hidden())
             }
             Err(error) => error == Refusal::NoSuchDisk.into(),
         }

@@ -136,10 +136,10 @@ impl Meta {
 
     /// What the record of a branch changes, besides ids.
     pub(crate) fn note_lost_records(&mut self, is_salvage: bool) {
-        let (disk, branches) = (self.disk, &mut self.branches);
+        let (disk, is_gone, branches) = (self.disk, self.is_gone(), &mut self.branches);
         branches.was_salvaged |= is_salvage;
-        // A deleted disk gives no holds, so none can have been lost after that.
-        if !self.deleted {
+        // A disk that is gone gives no holds, so none can have been lost after that.
+        if !is_gone {
             let lost = if is_salvage { LostHolds::OfAnyClones } else { LostHolds::OfListedClones };
             branches.lost_holds = branches.lost_holds.max(lost);
         }

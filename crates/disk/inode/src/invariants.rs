@@ -3,7 +3,7 @@
 //! Whatever comes from outside is tested by these first, and refused. The code that relies on them then
 //! asserts the same, which only a bug of this node's can trip.
 
-use kelpie_node_api::{DISK_SIZE_MAX, check_name, check_size};
+use kelpie_node_api::{DISK_SIZE_MAX, check_name, check_new_labels, check_size};
 use kelpie_types::{BLOCK_SIZE, Position, Slot, codec};
 
 use crate::{Action, Meta, Op, ReservationChange, Step, Verdict};
@@ -22,6 +22,9 @@ impl Action {
             Self::Resize { size } => check_size(*size).is_ok(),
             Self::Snapshot { name, .. } | Self::DeleteSnapshot { name } | Self::Rollback { name } => {
                 check_name(name).is_ok()
+            }
+            Self::LabelledSnapshot { name, labels, .. } => {
+                check_name(name).is_ok() && !labels.is_empty() && check_new_labels(labels).is_ok()
             }
             Self::Reservation(change) => change.is_well_formed(),
             Self::Mirror(change) => change.check_fields().is_ok(),
@@ -43,8 +46,11 @@ impl Meta {
     pub(crate) fn allows(&self, action: &Action) -> bool {
         match action {
             Action::Resize { size } => *size >= self.size,
-            Action::Snapshot { name, .. } => !self.deleted && self.snapshot(name).is_none(),
-            Action::Rollback { name } => self.snapshot(name).is_some(),
+            Action::Snapshot { name, .. } | Action::LabelledSnapshot { name, .. } => {
+                !self.deleted && self.snapshot(name).is_none()
+            }
+            Action::HoldPresent { .. } => !self.deleted,
+            Action::Rollback { name } => !self.deleted && self.snapshot(name).is_some(),
             // The writer of a stopped disk logs it without knowing the state.
             Action::Reservation(ReservationChange::Detach { force: true, .. }) => true,
             Action::Reservation(change) => change.vet(self.reservation.as_ref()) == Ok(Verdict::Append),
@@ -62,13 +68,11 @@ impl Meta {
         let own_roots = self.roots().filter(|root| root.disk == self.disk).map(|root| root.birth);
         let mut positions = own_roots.chain(self.snapshots.last().map(|newest| newest.position));
         let none_is_from_the_future = positions.all(|past| past <= position);
-        let hidden_ones_are_held = self.snapshots.iter().all(|it| !it.hidden || !it.holds.is_empty());
-        let deletion_hid_them = !self.deleted || self.visible_snapshots().next().is_none();
+        let hidden_ones_are_held = self.snapshots.iter().all(|it| !it.is_hidden() || !it.holds.is_empty());
         let roots_are_roots = self.roots().all(|root| root.slot == Slot::ROOT);
         snapshots_are_in_order
             && none_is_from_the_future
             && hidden_ones_are_held
-            && deletion_hid_them
             && roots_are_roots
             && self.snapshot_lists.is_sorted_by(|older, newer| older.last < newer.last)
             && self.has_possible_patches()

@@ -26,6 +26,7 @@ mod orphans;
 mod page;
 mod reservation;
 mod retired;
+mod snapshot;
 pub mod stored;
 mod unread;
 mod usage;
@@ -43,7 +44,7 @@ pub use fold::{Folded, fold};
 pub use inode::{Allocation, Inode};
 use kelpie_types::ObjectId;
 pub use layer::{Layer, Layers};
-pub use meta::{Attached, LostWrite, Meta, Snapshot, Verdict};
+pub use meta::{Attached, LostWrite, Meta, Verdict};
 pub use mirror::{Incoming, Mirror, MirrorChange};
 pub use op::{Action, Op, Step};
 pub use orphans::{Orphans, may_have_orphans, orphaned_blocks};
@@ -53,6 +54,7 @@ pub use reservation::{
     ReservationChange, Safeguards, Server, Socket,
 };
 pub use retired::{Retired, Walk};
+pub use snapshot::{Snapshot, Visibility};
 pub use unread::{Family, free_unread};
 pub use usage::{Comparer, Sampling, snapshot_blocks};
 

@@ -1,16 +1,16 @@
 //! All of a disk's state but the inode pages.
 
-use std::collections::BTreeSet;
 use std::rc::Rc;
 
 use kelpie_env::sabotage::{Rule, broken};
 use kelpie_node_api::{Limits, Refusal};
-use kelpie_types::{DiskId, Map, NodeId, Novelty, ObjectId, Position, Promoted, Recent, Slot};
+use kelpie_types::{DiskId, NodeId, Novelty, ObjectId, Position, Promoted, Recent, Slot};
 use serde::{Deserialize, Serialize};
 
 use crate::reservation::format_9::{self, OldDevices};
 use crate::{
-    Action, Ancestry, Branches, Guests, Inode, Leap, LostHolds, Mirror, Op, Reservation, SnapshotList,
+    Action, Ancestry, Branches, Guests, Inode, Leap, LostHolds, Mirror, Op, Reservation, ReservationChange,
+    Snapshot, SnapshotList, Visibility,
 };
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -49,6 +49,7 @@ pub struct Meta {
     /// So only a forced `attach` makes another.
     pub has_unconfirmed_loss: bool,
     pub recent: Recent,
+    /// Its live inode has ended. Snapshots may be left: see [`Self::is_gone`].
     pub deleted: bool,
     /// It has had objects of its own.
     pub written: bool,
@@ -76,36 +77,6 @@ fn absent_in_format_9<'de, D: serde::Deserializer<'de>, T: Deserialize<'de> + De
     match T::deserialize(from) {
         Err(error) if kelpie_types::codec::is_end_of_input(&error) => Ok(T::default()),
         decoded => decoded,
-    }
-}
-
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Snapshot {
-    /// Shared, so that copying thousands of snapshots is quick.
-    pub name: Rc<str>,
-    pub position: Position,
-    pub size: u64,
-    pub created: u64,
-    pub root: Option<ObjectId>,
-    pub ancestry: Ancestry,
-    pub inherits: bool,
-    /// It may lack writes that a vhost-user guest still believed in, or a save of that guest may lack pages. Its clones
-    /// begin with that loss unconfirmed.
-    pub has_unconfirmed_loss: bool,
-    /// The clones that need it: a set of names, so that any message about them can be repeated.
-    pub holds: BTreeSet<DiskId>,
-    /// Deleted, and living on for its holds.
-    pub hidden: bool,
-}
-
-impl Snapshot {
-    /// Tells it from its disk's other snapshots. Its position alone wouldn't, since positions repeat across branches.
-    ///
-    /// The root's branch has no part in it: until a checkpoint has the snapshot, each new branch gives it another.
-    pub fn id(&self) -> u64 {
-        let last_write = self.root.map(|root| root.birth);
-        let contents = kelpie_types::codec::encode(&(last_write, self.size, self.created));
-        self.position.0 ^ (u64::from(kelpie_types::fingerprint(&contents)) << u32::BITS)
     }
 }
 
@@ -202,19 +173,6 @@ impl Meta {
         }
     }
 
-    pub fn visible_snapshots(&self) -> impl DoubleEndedIterator<Item = &Snapshot> {
-        self.snapshots.iter().filter(|snapshot| !snapshot.hidden)
-    }
-
-    pub fn snapshot(&self, name: &str) -> Option<&Snapshot> {
-        self.visible_snapshots().find(|snapshot| *snapshot.name == *name)
-    }
-
-    /// Even a hidden one. The position alone might be that of a snapshot which a branch has undone.
-    pub fn snapshot_taken(&self, position: Position, created: u64) -> Option<&Snapshot> {
-        self.snapshots.iter().find(|it| (it.position, it.created) == (position, created))
-    }
-
     /// The roots of all its inodes, the live one first and then the newest snapshot.
     pub fn roots(&self) -> impl Iterator<Item = ObjectId> {
         self.root.into_iter().chain(self.snapshots.iter().rev().filter_map(|snapshot| snapshot.root))
@@ -257,14 +215,28 @@ impl Meta {
         self.reservation.iter().flat_map(|held| &held.parts).map(|part| part.node.clone()).collect()
     }
 
+    /// Nothing is left of it that has a name. That never changes, though clones may need its snapshots.
+    pub fn is_gone(&self) -> bool {
+        self.deleted && self.visible_snapshots().next().is_none()
+    }
+
+    /// Why it can't be opened or changed, if it has been deleted.
+    pub fn check_is_live(&self) -> Result<(), Refusal> {
+        match self.deleted {
+            true if self.is_gone() => Err(Refusal::NoSuchDisk),
+            true => Err(Refusal::OnlySnapshotsLeft),
+            false => Ok(()),
+        }
+    }
+
     /// Nothing is left of it that anybody needs.
     pub fn is_dead(&self) -> bool {
         self.deleted && self.snapshots.is_empty() && !self.branches.is_held()
     }
 
-    /// The ticket of the command that deleted it, if that is remembered.
+    /// The ticket of the command that deleted it, or the last snapshot that it kept, if that is remembered.
     pub fn deleted_by(&self) -> Option<u64> {
-        self.recent.last_on(&Action::Delete { with_snapshots: false }.subject()?)
+        self.recent.last_on(Action::DELETION)
     }
 
     /// Whether the catalog has yet to hear of a change to it, or to bury it.
@@ -287,12 +259,19 @@ impl Meta {
             // Even with no hold to lift, it must go on record to stop one that is still on its way.
             Action::Release { .. } | Action::Listed(_) => return Ok(Verdict::Append),
             _ if novelty == Novelty::Repeat => return Ok(Verdict::AlreadyDone),
-            Action::Hold { clone, .. } if self.snapshots.iter().any(|s| s.holds.contains(clone)) => {
+            _ if action.holder().is_some_and(|clone| self.snapshot_held_for(clone).is_some()) => {
                 return Ok(Verdict::AlreadyDone);
             }
-            _ if self.deleted => return Err(Refusal::NoSuchDisk),
+            _ if self.is_gone() => return Err(Refusal::NoSuchDisk),
+            // For those who give a VM's disk up, it has gone.
+            Action::Reservation(ReservationChange::Detach { .. }) | Action::Relay(_) if self.deleted => {
+                return Err(Refusal::NoSuchDisk);
+            }
+            _ if self.deleted && action.needs_live_inode() => return Err(Refusal::OnlySnapshotsLeft),
             _ if let Err(refusal) = self.vet_for_mirror(action) => return Err(refusal),
-            Action::Rollback { .. } | Action::Delete { .. } if let Some(held) = &self.reservation => {
+            _ if action.ends_live_inode()
+                && let Some(held) = &self.reservation =>
+            {
                 return Err(held.refusal());
             }
             Action::Reservation(change) if self.vet_reservation(change)? == Verdict::AlreadyDone => {
@@ -302,7 +281,9 @@ impl Meta {
             Action::Resize { size } if *size < self.size => {
                 return Err(Refusal::WouldShrink { size: self.size });
             }
-            Action::Snapshot { name, .. } if exists(name).is_ok() => return Err(Refusal::NameTaken),
+            _ if action.new_snapshot_name().is_some_and(|name| exists(name).is_ok()) => {
+                return Err(Refusal::NameTaken);
+            }
             Action::DeleteSnapshot { name } | Action::Rollback { name } => exists(name)?,
             Action::Hold { snapshot, .. } if !self.visible_snapshots().any(|s| s.position == *snapshot) => {
                 return Err(Refusal::NoSuchSnapshot);
@@ -318,9 +299,14 @@ impl Meta {
     /// Whether it is too late to tell if an earlier copy of the command was carried out. Then no
     /// refusal would be sure to be true.
     pub fn has_forgotten(&self, ticket: u64, seen: u64, action: &Action) -> bool {
-        let is_harmless_to_repeat = matches!(action, Action::Hold { .. } | Action::Release { .. });
+        let is_harmless_to_repeat = action.holder().is_some() || matches!(action, Action::Release { .. });
         let subject = action.subject().filter(|_| !is_harmless_to_repeat);
         subject.is_some_and(|subject| self.recent.judge(ticket, seen, &subject) == Novelty::Forgotten)
+    }
+
+    /// Whether this very command is remembered to have been carried out.
+    pub fn has_carried_out(&self, ticket: u64, seen: u64, action: &Action) -> bool {
+        action.subject().is_some_and(|subject| self.recent.judge(ticket, seen, &subject) == Novelty::Repeat)
     }
 
     /// Whether the command has been refused since this ticket was taken, under it or under another.
@@ -366,7 +352,15 @@ impl Meta {
             Op::ClearWritesLost => self.note_lost_writes(false),
             Op::Act { ticket, action } => {
                 let listing = |meta: &Self| {
-                    (meta.size, meta.inherits, meta.needs_parent(), meta.deleted, meta.reserved_at())
+                    let snapshots = (meta.is_gone(), meta.snapshot_labels().count());
+                    (
+                        meta.size,
+                        meta.inherits,
+                        meta.needs_parent(),
+                        meta.deleted,
+                        meta.reserved_at(),
+                        snapshots,
+                    )
                 };
                 let before = listing(self);
                 self.act(position, action);
@@ -377,8 +371,12 @@ impl Meta {
                     self.listing_changed = position;
                 }
                 // A thousand clones at once must not push every other command out of memory.
-                if let Some(subject) = action.subject().filter(|_| !matches!(**action, Action::Hold { .. })) {
+                if let Some(subject) = action.subject().filter(|_| action.holder().is_none()) {
                     self.recent.record(*ticket, &subject);
+                }
+                // The log may be cleared away before this is answered, and then the catalog must know who did it.
+                if matches!(**action, Action::DeleteSnapshot { .. }) && self.is_gone() {
+                    self.recent.record(*ticket, Action::DELETION);
                 }
                 return ended;
             }
@@ -394,28 +392,16 @@ impl Meta {
             Action::Resize { size } => self.size = *size,
             Action::SetLimits(limits) => self.limits = *limits,
             Action::Snapshot { name, created } => {
-                let has_unconfirmed_loss = self.may_deceive_clones_guest();
-                Rc::make_mut(&mut self.snapshots).push(Snapshot {
-                    ancestry: std::mem::replace(
-                        &mut self.ancestry,
-                        Ancestry { parent: position, since: position },
-                    ),
-                    name: name.as_str().into(),
-                    position,
-                    size: self.size,
-                    created: original_created.unwrap_or(*created),
-                    root: self.root,
-                    inherits: self.inherits,
-                    has_unconfirmed_loss,
-                    holds: BTreeSet::new(),
-                    hidden: false,
-                });
+                self.take_snapshot(name, position, original_created.unwrap_or(*created), Visibility::Visible);
             }
-            Action::DeleteSnapshot { name } => {
-                Rc::make_mut(&mut self.snapshots)
-                    .iter_mut()
-                    .for_each(|snapshot| snapshot.hidden |= *snapshot.name == **name);
+            Action::LabelledSnapshot { name, created, labels } => {
+                self.take_snapshot(name, position, *created, Visibility::Labelled(labels.clone().into()));
             }
+            &Action::HoldPresent { clone, created } => {
+                self.take_snapshot("", position, created, Visibility::Hidden);
+                self.hold_snapshot(position, clone);
+            }
+            Action::DeleteSnapshot { name } => self.hide_snapshots(|snapshot| *snapshot.name == **name),
             Action::Rollback { name } => {
                 let snapshot = self.snapshot(name).expect("a rollback is vetted before it is appended");
                 let ancestry = Ancestry { parent: snapshot.position, since: position };
@@ -426,15 +412,13 @@ impl Meta {
             }
             Action::Delete { .. } => {
                 (self.deleted, self.root, self.inherits, self.attached) = (true, None, false, None);
-                Rc::make_mut(&mut self.snapshots).iter_mut().for_each(|snapshot| snapshot.hidden = true);
+                self.hide_snapshots(|_| true);
             }
-            Action::Hold { snapshot, clone } => {
-                let held =
-                    Rc::make_mut(&mut self.snapshots).iter_mut().find(|held| held.position == *snapshot);
-                held.expect("a hold is vetted before it is appended").holds.insert(*clone);
-                // It was only being made when the catalog was asked.
-                self.branches.holds.remove(clone);
+            Action::DeleteKeepingSnapshots => {
+                (self.deleted, self.root, self.inherits, self.attached) = (true, None, false, None);
+                self.mirror = None;
             }
+            &Action::Hold { snapshot, clone } => self.hold_snapshot(snapshot, clone),
             Action::Release { clone } => {
                 let of_snapshots = Rc::make_mut(&mut self.snapshots).iter_mut().map(|it| &mut it.holds);
                 for holds in of_snapshots.chain([&mut self.branches.holds]) {
@@ -482,38 +466,9 @@ impl Meta {
         }
     }
 
-    /// As it would be if no clone held its deleted snapshots: with only the inodes that a client can read.
-    pub fn without_deleted_snapshots(mut self) -> Self {
-        if self.snapshots.iter().any(|snapshot| snapshot.hidden) {
-            let deleted = Rc::make_mut(&mut self.snapshots).iter_mut().filter(|snapshot| snapshot.hidden);
-            deleted.for_each(|snapshot| snapshot.holds.clear());
-            self.remove_unneeded_snapshots();
-        }
-        self
-    }
-
     /// The live inode, and then those of the snapshots that haven't been deleted.
     pub fn readable_inodes(&self) -> impl Iterator<Item = Inode> {
         [self.inode.clone()].into_iter().chain(self.visible_snapshots().map(|it| Inode::stored(it.root)))
-    }
-
-    /// Removes the deleted snapshots that no clone holds. Their children take their places in the tree.
-    fn remove_unneeded_snapshots(&mut self) -> Vec<Snapshot> {
-        let is_unneeded = |it: &Snapshot| it.hidden && (it.holds.is_empty() || broken(Rule::IgnoreHolds));
-        if !self.snapshots.iter().any(is_unneeded) {
-            return Vec::new();
-        }
-        let ended: Vec<_> = Rc::make_mut(&mut self.snapshots).extract_if(.., |it| is_unneeded(it)).collect();
-        let mut places: Map<Position, Ancestry> = Map::default();
-        for Snapshot { position, ancestry, .. } in &ended {
-            places.insert(*position, *places.get(&ancestry.parent).unwrap_or(ancestry));
-        }
-        let all = Rc::make_mut(&mut self.snapshots)
-            .iter_mut()
-            .map(|snapshot| &mut snapshot.ancestry)
-            .chain([&mut self.ancestry]);
-        all.for_each(|it| *it = *places.get(&it.parent).unwrap_or(it));
-        ended
     }
 }
 

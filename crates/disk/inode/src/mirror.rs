@@ -62,9 +62,8 @@ impl Meta {
 
     /// Whether the action cuts off a mirror's sender. It needn't wait for that to leave, as it would for any other client.
     pub fn ends_transfer(&self, action: &Action) -> bool {
-        let changes_contents = matches!(action, Action::Rollback { .. } | Action::Delete { .. });
         self.mirror.is_some()
-            && (changes_contents || matches!(action, Action::Mirror(_) | Action::Snapshot { .. }))
+            && (action.ends_live_inode() || matches!(action, Action::Mirror(_) | Action::Snapshot { .. }))
     }
 
     /// What drops an unfinished transfer, if that is all that stands in a promotion's way. The writer appends the two
@@ -96,7 +95,10 @@ impl Meta {
             Action::DeleteSnapshot { name } if is_newest(name) => Err(Refusal::IsMirror),
             // It would still read as its newest, and be promoted to that.
             Action::Rollback { name } if !is_newest(name) => Err(Refusal::IsMirror),
-            Action::Resize { .. } | Action::Reservation(_) => Err(Refusal::IsMirror),
+            Action::Resize { .. }
+            | Action::Reservation(_)
+            | Action::LabelledSnapshot { .. }
+            | Action::HoldPresent { .. } => Err(Refusal::IsMirror),
             _ => Ok(()),
         }
     }

@@ -1,7 +1,7 @@
 //! The records of a disk's log.
 
 use bytes::Bytes;
-use kelpie_node_api::Limits;
+use kelpie_node_api::{Labels, Limits};
 use kelpie_types::{BLOCK_SIZE, Branch, DiskId, Life, NodeId, ObjectId, Origin, Position, Slot};
 use serde::{Deserialize, Serialize};
 
@@ -137,6 +137,18 @@ pub enum Action {
     Mirror(MirrorChange),
     /// The disk is about to be renamed. It ends all older tickets, which were taken for the old name.
     Renaming,
+    LabelledSnapshot {
+        name: String,
+        created: u64,
+        labels: Labels,
+    },
+    /// A snapshot that is deleted from the start, and so lives exactly as long as the clone's hold.
+    HoldPresent {
+        clone: DiskId,
+        created: u64,
+    },
+    /// Ends the live inode. The disk is gone once its snapshots have been deleted too.
+    DeleteKeepingSnapshots,
 }
 
 /// One record, decoded.
@@ -207,9 +219,50 @@ impl Op {
 }
 
 impl Action {
+    /// The subject of the commands that delete a disk.
+    pub(crate) const DELETION: &str = "delete";
+
     /// Whether it is only ever replayed. Nothing vets it, so no command may bring one.
     pub fn is_of_format_9(&self) -> bool {
         matches!(self, Self::ReservationV9(_) | Self::DeviceV9(_))
+    }
+
+    pub fn takes_snapshot(&self) -> bool {
+        self.new_snapshot_name().is_some() || matches!(self, Self::HoldPresent { .. })
+    }
+
+    pub fn new_snapshot_name(&self) -> Option<&str> {
+        match self {
+            Self::Snapshot { name, .. } | Self::LabelledSnapshot { name, .. } => Some(name),
+            _ => None,
+        }
+    }
+
+    /// The clone that it gives a hold.
+    pub(crate) fn holder(&self) -> Option<DiskId> {
+        if let Self::Hold { clone, .. } | Self::HoldPresent { clone, .. } = *self {
+            Some(clone)
+        } else {
+            None
+        }
+    }
+
+    pub fn deletes_disk(&self) -> bool {
+        matches!(self, Self::Delete { .. } | Self::DeleteKeepingSnapshots)
+    }
+
+    /// Whether it is refused once only a disk's snapshots are left.
+    pub(crate) fn needs_live_inode(&self) -> bool {
+        let is_for_what_is_left = matches!(
+            self,
+            Self::DeleteSnapshot { .. } | Self::Hold { .. } | Self::Renaming | Self::Refused { .. }
+        );
+        !is_for_what_is_left && !self.deletes_disk()
+    }
+
+    /// Whether what was written since the last snapshot is discarded.
+    pub fn ends_live_inode(&self) -> bool {
+        self.deletes_disk() || matches!(self, Self::Rollback { .. })
     }
 
     /// The record of this action's refusal. It stops the same command only, and not all with its subject,
@@ -217,7 +270,7 @@ impl Action {
     pub fn refusal(&self) -> Self {
         let intent = match self {
             Self::Resize { size } => format!("resize {size}"),
-            Self::Snapshot { name, .. } => format!("create @{name}"),
+            Self::Snapshot { name, .. } | Self::LabelledSnapshot { name, .. } => format!("create @{name}"),
             Self::Rollback { name } => format!("rollback @{name}"),
             Self::Reservation(ReservationChange::Attach(it)) => format!("attach {} {}", it.node, it.force),
             Self::Reservation(ReservationChange::Migrate { to, .. }) => format!("migrate {to}"),
@@ -233,14 +286,18 @@ impl Action {
     /// Commands with the same subject supersede each other. Those without one are harmless to repeat.
     pub(crate) fn subject(&self) -> Option<String> {
         match self {
-            Self::Snapshot { name, .. } | Self::DeleteSnapshot { name } => Some(format!("@{name}")),
-            Self::Hold { clone, .. } | Self::Release { clone } => Some(clone.to_string()),
+            Self::Snapshot { name, .. }
+            | Self::LabelledSnapshot { name, .. }
+            | Self::DeleteSnapshot { name } => Some(format!("@{name}")),
+            Self::Hold { clone, .. } | Self::HoldPresent { clone, .. } | Self::Release { clone } => {
+                Some(clone.to_string())
+            }
             // Nothing that a sender has on its way may reach the promoted disk.
             Self::Mirror(MirrorChange::Promote) => Some(kelpie_types::Recent::EVERY_SUBJECT.into()),
             Self::Rollback { .. } | Self::Mirror(_) => Some("rollback".into()),
             Self::SetLimits(_) => Some("limits".into()),
             Self::Resize { .. } => Some("size".into()),
-            Self::Delete { .. } => Some("delete".into()),
+            Self::Delete { .. } | Self::DeleteKeepingSnapshots => Some(Self::DELETION.into()),
             Self::Reservation(_) | Self::ReservationV9(_) => Some("reservation".into()),
             Self::Refused { intent } => Some(format!("refused {intent}")),
             Self::Stopped | Self::Renaming => Some(kelpie_types::Recent::EVERY_SUBJECT.into()),

@@ -35,7 +35,7 @@ pub trait Family: Pages {
 
 impl Meta {
     pub fn deleted_snapshots(&self) -> impl DoubleEndedIterator<Item = &Snapshot> {
-        self.snapshots.iter().filter(|snapshot| snapshot.hidden)
+        self.snapshots.iter().filter(|snapshot| snapshot.is_hidden())
     }
 
     /// The clones that its readable inodes don't speak for, each with this disk. `None` if lost records may have had others.

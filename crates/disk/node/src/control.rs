@@ -2,9 +2,10 @@
 
 use kelpie_node_api::{
     CheckOptions, CheckReport, ClusterCommand, Control, DiskCommand, DiskDetails, DiskFilter, DiskSummary,
-    DiskUrl, DriveCommand, Error, Events, Exports, Grant, Grantee, KnownToken, LoadFilter, Loads, Location,
-    NodeDrives, NodeMetrics, Refusal, Relay, RelayFault, ReservationCommand, ReservedExport, SnapshotInfo,
-    Stakes, Status, Ticket, TokenList, TrafficSample, VolumeInfo, is_reserved, is_url,
+    DiskUrl, DriveCommand, Error, Events, Exports, FoundSnapshot, Grant, Grantee, KnownToken, LoadFilter,
+    Loads, Location, NodeDrives, NodeMetrics, Refusal, Relay, RelayFault, ReservationCommand, ReservedExport,
+    SnapshotFilter, SnapshotInfo, Stakes, Status, Ticket, TokenList, TrafficSample, VolumeInfo, is_reserved,
+    is_url,
 };
 use kelpie_types::DiskId;
 
@@ -125,6 +126,10 @@ impl Control for Node {
 
     async fn snapshots(&self, name: &str) -> Result<Vec<SnapshotInfo>, Error> {
         self.parts.disks.snapshots(name).await
+    }
+
+    async fn find_snapshots(&self, filter: &SnapshotFilter) -> Result<Vec<FoundSnapshot>, Error> {
+        self.parts.disks.find_snapshots(filter).await
     }
 
     async fn locate(&self, name: &str, offset: u64) -> Result<Location, Error> {

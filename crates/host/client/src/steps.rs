@@ -36,6 +36,10 @@ pub fn parts_owned_by<'a>(owner: &str, disk: &'a DiskDetails) -> std::slice::Ite
     own.map(|held| held.nodes.iter()).unwrap_or_default()
 }
 
+fn gentle_detach(node: &str) -> ReservationCommand {
+    ReservationCommand::Detach { node: node.into(), force: false }
+}
+
 impl Client {
     /// For a VM that is to start at the node. It fails if the VM could also be running at another.
     pub async fn attach_alone(
@@ -65,7 +69,17 @@ impl Client {
 
     /// Ends the owner's part at the node, if there is such a disk and it has one.
     pub async fn release(&self, disk: &str, node: &str, owner: &str) -> Result<(), ClientError> {
-        match self.detach_own(disk, node, owner).await {
+        self.release_by(disk, gentle_detach(node), owner).await
+    }
+
+    /// The same by a detach of the caller's choice.
+    pub async fn release_by(
+        &self,
+        disk: &str,
+        detach: ReservationCommand,
+        owner: &str,
+    ) -> Result<(), ClientError> {
+        match self.detach_own(disk, detach, owner).await {
             Err(error) if matches!(error.refusal(), Some(Refusal::NoSuchDisk | Refusal::BadName { .. })) => {
                 Ok(())
             }
@@ -76,13 +90,18 @@ impl Client {
     /// The same for a disk that may have been renamed since it was attached.
     pub async fn release_by_id(&self, id: u64, node: &str, owner: &str) -> Result<(), ClientError> {
         let Some(name) = self.present_name(id, node).await? else { return Ok(()) };
-        self.detach_own(&name, node, owner).await
+        self.detach_own(&name, gentle_detach(node), owner).await
     }
 
-    async fn detach_own(&self, disk: &str, node: &str, owner: &str) -> Result<(), ClientError> {
+    async fn detach_own(
+        &self,
+        disk: &str,
+        command: ReservationCommand,
+        owner: &str,
+    ) -> Result<(), ClientError> {
         // A start that was refused is released too, and another VM of this host may have the disk.
-        let is_own = |details: &DiskDetails| parts_owned_by(owner, details).any(|part| part.node == node);
-        let command = ReservationCommand::Detach { node: node.into(), force: false };
+        let is_own =
+            |details: &DiskDetails| parts_owned_by(owner, details).any(|part| part.node == command.node());
         self.if_meant(disk, is_own, |ticket| self.reserve_by(disk, command.clone(), ticket)).await.map(drop)
     }
 

@@ -43,7 +43,7 @@ function branch(disk, withOrigin) {
   const facts = [
     bytes(disk.size),
     clones.length && count(clones.length, "clone"),
-    withOrigin && disk.parent && `from ${disk.parent.disk}@${disk.parent.snapshot}`,
+    withOrigin && disk.parent && `from ${[disk.parent.disk, disk.parent.snapshot].filter(Boolean).join("@")}`,
   ];
   const inside = el("div", {});
   const details = el("details", {}, el("summary", {}, link("disk", disk.name), remark(facts.filter(Boolean).join(" · "))), inside);
@@ -60,7 +60,8 @@ async function snapshots(disk, clones) {
   const live = (await get(`/v1/disks/${disk.name}/snapshots`)).map((snapshot) => snapshot.name);
   const names = [...new Set([...live, ...clones.map((clone) => clone.parent.snapshot)])];
   const row = (name) =>
-    el("div", { class: "snapshot" }, el("b", {}, `@${name}`), remark(live.includes(name) ? "" : "deleted"),
+    el("div", { class: "snapshot" }, el("b", {}, name ? `@${name}` : "(the disk itself)"),
+      remark(!name || live.includes(name) ? "" : "deleted"),
       el("div", {}, list(clones.filter((clone) => clone.parent.snapshot === name), false)));
   return names.length ? names.map(row) : [remark("No snapshots.")];
 }

@@ -40,7 +40,7 @@ export function diskJobs(name) {
     const hosts = disk.reservation?.nodes.flatMap(({ node }) => [" ", link("host", node)]);
     drawSubject(disk.name, [
       hosts ? ["Reserved at", ...hosts] : "Not reserved",
-      disk.parent && ["Cloned from ", link("disk", disk.parent.disk), `@${disk.parent.snapshot}`],
+      disk.parent && ["Cloned from ", link("disk", disk.parent.disk), disk.parent.snapshot && `@${disk.parent.snapshot}`],
       (iops || bandwidth) && `Limited to ${[iops && `${iops} I/Os a second`, bandwidth && rate(bandwidth)].filter(Boolean).join(" and ")}`,
       Object.entries(disk.labels).map((label) => label.join("=")).join(" · "),
     ], [

@@ -11,6 +11,7 @@ pub enum Kind {
     Runs,
     Fleet,
     Restores,
+    Drivers,
 }
 
 impl Kind {
@@ -28,5 +29,6 @@ pub const SWEEP: &[(Kind, u64)] = &[
     (Kind::Fleet, 128),
     (Kind::Chores, 256),
     (Kind::Resumes, 128),
+    (Kind::Drivers, 128),
     (Kind::Plain, 5376),
 ];

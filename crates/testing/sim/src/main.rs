@@ -83,11 +83,16 @@ struct Additions {
     /// Instead, restore whole clusters to backups, drill them, and have the other histories' files turn up.
     #[arg(long)]
     restores: bool,
+    // Finds faults in what only drivers ask for. Off so that a plain seed keeps its schedule. Turn it on after a change
+    // to how disks are made or deleted. See `journal/drivers-api.md`.
+    /// Also clone disks that are in use, label snapshots, and delete disks while their snapshots stay.
+    #[arg(long)]
+    drivers: bool,
 }
 
 impl Additions {
     fn kind(self) -> Kind {
-        let Self { fill, chores, resumes, runs, fleet, restores } = self;
+        let Self { fill, chores, resumes, runs, fleet, restores, drivers } = self;
         let flags = [
             (fill, Kind::Fill),
             (chores, Kind::Chores),
@@ -95,6 +100,7 @@ impl Additions {
             (runs, Kind::Runs),
             (fleet, Kind::Fleet),
             (restores, Kind::Restores),
+            (drivers, Kind::Drivers),
         ];
         flags.into_iter().find_map(|(is_given, kind)| is_given.then_some(kind)).unwrap_or(Kind::Plain)
     }

@@ -2,9 +2,9 @@
 
 use kelpie_node_api::{
     CheckOptions, CheckReport, ClusterCommand, Control, DiskCommand, DiskDetails, DiskFilter, DiskSummary,
-    DiskUrl, DiskUsage, DriveCommand, Error, Events, Exports, Grant, Grantee, KnownToken, LoadFilter, Loads,
-    Location, NodeDrives, NodeMetrics, Refusal, ReservationCommand, SECTOR_SIZE, SnapshotInfo, Stakes,
-    Status, Ticket, TokenList, TrafficSample,
+    DiskUrl, DiskUsage, DriveCommand, Error, Events, Exports, FoundSnapshot, Grant, Grantee, KnownToken,
+    LoadFilter, Loads, Location, NodeDrives, NodeMetrics, Refusal, ReservationCommand, SECTOR_SIZE,
+    SnapshotFilter, SnapshotInfo, Stakes, Status, Ticket, TokenList, TrafficSample,
 };
 
 use crate::Pretend;
@@ -192,6 +192,7 @@ impl Control for Pretend {
                 limits: disk.limits,
                 version: None,
                 mirror: None,
+                deleted: false,
                 outage: Default::default(),
             }
         })
@@ -210,9 +211,19 @@ impl Control for Pretend {
                     clones: 0,
                     content_id: name.clone(),
                     position: None,
+                    labels: Default::default(),
                 })
                 .collect()
         })
+    }
+
+    /// Its snapshots have no labels. Those are tested on real nodes.
+    async fn find_snapshots(&self, filter: &SnapshotFilter) -> Result<Vec<FoundSnapshot>, Error> {
+        let mut found = Vec::new();
+        for disk in self.disks().await?.iter().filter(|disk| filter.admits_disk(&disk.name, disk.id)) {
+            found.extend(filter.select(&disk.name, disk.id, self.snapshots(&disk.name).await?));
+        }
+        Ok(found)
     }
 
     async fn locate(&self, disk: &str, _: u64) -> Result<Location, Error> {

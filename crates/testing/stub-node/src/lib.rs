@@ -150,7 +150,12 @@ impl State {
     pub fn apply(&mut self, name: &str, command: DiskCommand) -> Result<(), Refusal> {
         let Some(disk) = self.disks.get_mut(name) else { return self.create(name, command) };
         match command {
-            DiskCommand::Create { .. } | DiskCommand::Clone { .. } => return Err(Refusal::NameTaken),
+            DiskCommand::Create { .. } | DiskCommand::Clone { .. } | DiskCommand::Provision { .. } => {
+                return Err(Refusal::NameTaken);
+            }
+            DiskCommand::CreateLabelledSnapshot { .. } | DiskCommand::DeleteKeepingSnapshots => {
+                return Err(Refusal::NotReady { why: "only real nodes do that".into() });
+            }
             DiskCommand::Delete { .. } | DiskCommand::ForceDelete { .. } if disk.clients > 0 => {
                 return Err(Refusal::InUse { node: "n0".into() });
             }

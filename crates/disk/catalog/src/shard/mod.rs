@@ -8,6 +8,7 @@ mod naming;
 mod recall;
 #[cfg(test)]
 mod rename_model;
+mod snapshots;
 mod stored;
 #[cfg(test)]
 mod tests;
@@ -21,11 +22,15 @@ use kelpie_node_api::{DiskSummary, Error, Refusal};
 use kelpie_types::{Branch, DiskId, LogId, Novelty, Position, Recent};
 pub use recall::Recalled;
 use serde::{Deserialize, Serialize};
+pub use snapshots::SnapshotDigest;
+pub(crate) use snapshots::Term;
 
 use crate::client::{shard_of_disk, shard_of_name};
 use crate::messages::{Answer, Change, Draft, Fate, Link, Listed, Listing, Query};
 
 const DELETIONS_REMEMBERED: usize = 64;
+/// How the name of a disk begins that has lost its own.
+const RECOVERED: &str = "recovered";
 
 /// The subject under which a refusal to create a disk is remembered among the removals. No disk has this name.
 fn refusal_of(name: &str) -> String {
@@ -78,6 +83,9 @@ pub(crate) struct Shard {
     /// The last disks to be buried, each with the ticket that deleted it. Their logs can no longer tell.
     deletions: VecDeque<(DiskId, u64)>,
     naming: naming::Naming,
+    /// `stored.rs` puts them after the rest, if there are any.
+    #[serde(skip)]
+    digests: snapshots::Digests,
 }
 
 impl Entry {
@@ -99,6 +107,7 @@ impl Shard {
             removals: Recent::default(),
             deletions: VecDeque::new(),
             naming: naming::Naming::default(),
+            digests: BTreeMap::new(),
         }
     }
 
@@ -152,6 +161,7 @@ impl Shard {
                 Answer::Listing(entry.map(listed).unwrap_or_default())
             }
             Query::Clones(parents) => Answer::Clones(self.clones_of(parents)),
+            Query::MayHaveSnapshots(terms, disk) => Answer::Names(self.may_have_snapshots(terms, *disk)),
         }
     }
 
@@ -205,10 +215,13 @@ impl Shard {
             Change::Abandon(disk) => self.abandon(disk),
             Change::Doubt(disk) => self.doubt(disk),
             Change::UpdateV9(disk, ref listing) => {
-                return self.update(disk, listing, Branch::ZERO, Branch::ZERO);
+                return self.update(disk, listing, Branch::ZERO, Branch::ZERO, None);
             }
             Change::Update { disk, ref listing, branch, replaces } => {
-                return self.update(disk, listing, branch, replaces);
+                return self.update(disk, listing, branch, replaces, None);
+            }
+            Change::UpdateWithSnapshots { disk, ref listing, branch, replaces, ref digest, room } => {
+                return self.update(disk, listing, branch, replaces, Some((digest, room)));
             }
             Change::Detach { disk, ref node, position } => self.detach(disk, node, position),
             Change::Bury(disk, deleted_by) => {
@@ -216,7 +229,10 @@ impl Shard {
                 self.bury(disk);
             }
             Change::Forget(disk) => self.forget(disk),
-            Change::Relist { ref draft, ref listing } => self.relist(draft, listing),
+            Change::Relist { ref draft, ref listing } => self.relist(draft, listing, None),
+            Change::RelistWithSnapshots { ref draft, ref listing, ref digest, room } => {
+                self.relist(draft, listing, Some((digest, room)));
+            }
             Change::Unlist(disk) => self.unlist(disk),
             Change::Naming(ref change) => return Answer::Named(self.change_naming(change)),
         }
@@ -308,22 +324,37 @@ impl Shard {
     fn doubt(&mut self, disk: DiskId) {
         if self.phase(disk) == Some(Phase::Creating) {
             self.entries.remove(&disk);
+            self.naming.forget(disk);
             self.ids.doubt(disk);
         }
     }
 
-    fn update(&mut self, disk: DiskId, listing: &Listing, branch: Branch, replaces: Branch) -> Answer {
+    fn update(
+        &mut self,
+        disk: DiskId,
+        listing: &Listing,
+        branch: Branch,
+        replaces: Branch,
+        digest: Option<(&SnapshotDigest, u64)>,
+    ) -> Answer {
         let Some(entry) = self.entries.get_mut(&disk) else { return Answer::Changed };
         if entry.branch != branch && entry.branch != replaces {
             return Answer::OtherBranch(entry.branch);
         }
         if entry.branch != branch || entry.listing.as_of < listing.as_of {
             (entry.listing, entry.branch, entry.draft.size) = (listing.clone(), branch, listing.size);
-            if listing.deleted {
-                self.unlist(disk);
-            }
+            self.obey(disk, listing, digest);
         }
         Answer::Changed
+    }
+
+    /// Does what follows from a disk's new listing.
+    fn obey(&mut self, disk: DiskId, listing: &Listing, digest: Option<(&SnapshotDigest, u64)>) {
+        if listing.deleted {
+            self.unlist(disk);
+        }
+        let (digest, room) = digest.unwrap_or((const { &SnapshotDigest::NONE }, 0));
+        self.note_snapshots(disk, digest, room);
     }
 
     /// It leaves `as_of` alone, so that whatever else the log has changed can still be listed.
@@ -338,6 +369,7 @@ impl Shard {
             entry.phase = Phase::Hidden;
             self.give_up_name(disk);
             self.naming.forget(disk);
+            self.digests.remove(&disk);
         }
     }
 
@@ -353,6 +385,8 @@ impl Shard {
     /// A clone keeps its entry until its hold on its parent has been lifted.
     fn bury(&mut self, disk: DiskId) {
         self.unlist(disk);
+        // One that was never listed may have labels too.
+        self.naming.forget(disk);
         match self.entries.get_mut(&disk) {
             Some(entry) if entry.draft.parent.is_some() => entry.phase = Phase::Buried,
             _ => drop(self.entries.remove(&disk)),
@@ -369,33 +403,34 @@ impl Shard {
     /// abandoned and freed.
     fn doubt_entries(&mut self, salvage: u16) {
         let reserved = self.entries.extract_if(.., |_, entry| entry.phase == Phase::Creating);
-        reserved.for_each(|(disk, _)| self.ids.doubt(disk));
+        for (disk, _) in reserved {
+            self.naming.forget(disk);
+            self.ids.doubt(disk);
+        }
         self.entries.values_mut().for_each(|entry| entry.unconfirmed_since = Some(salvage));
     }
 
     /// The id is then no longer in doubt, so a repeat does nothing, even after the disk's deletion.
-    fn relist(&mut self, draft: &Draft, listing: &Listing) {
+    fn relist(&mut self, draft: &Draft, listing: &Listing, digest: Option<(&SnapshotDigest, u64)>) {
         let (disk, mut draft) = (DiskId(draft.id), draft.clone());
         if !self.ids.is_unaccounted_for(disk) {
             return;
         }
         self.ids.account_for(disk);
 
-        draft.name = self.made_up_name(disk);
+        draft.name = self.made_up_name(disk, RECOVERED);
         self.list(draft.name.clone(), disk);
         let entry = Entry::new(Phase::Listed, draft, listing.clone());
         let replaced = self.entries.insert(disk, entry);
         assert!(replaced.is_none(), "{disk} was in doubt, and had an entry");
-        if listing.deleted {
-            self.unlist(disk);
-        }
+        self.obey(disk, listing, digest);
     }
 
     /// One that hashes to the disk's own shard, and so needs no link.
-    fn made_up_name(&self, disk: DiskId) -> String {
+    fn made_up_name(&self, disk: DiskId, stem: &str) -> String {
         let is_free = |name: &String| !self.names.contains_key(name) && !self.naming.has_link(name);
         (0u64..)
-            .map(|attempt| format!("recovered-{}-{attempt}", disk.0))
+            .map(|attempt| format!("{stem}-{}-{attempt}", disk.0))
             .find(|name| shard_of_name(name) == shard_of_disk(disk) && is_free(name))
             .expect("the candidates never run out")
     }

@@ -7,11 +7,11 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use kelpie_node_api::{DiskSummary, Error, Labels, Refusal, check_labels};
+use kelpie_node_api::{DELETED_LABEL, DiskSummary, Error, Labels, Refusal, check_labels};
 use kelpie_types::{DiskId, Novelty, Recent, codec};
 use serde::{Deserialize, Serialize};
 
-use super::{Chore, Phase, Shard};
+use super::{Chore, Phase, RECOVERED, Shard};
 use crate::messages::{Change, Found, Link, NamingChange};
 
 #[derive(Default, PartialEq, Serialize, Deserialize)]
@@ -85,7 +85,8 @@ impl Shard {
         if let Change::Naming(
             NamingChange::BeginRename { room, .. }
             | NamingChange::Link { room, .. }
-            | NamingChange::Label { room, .. },
+            | NamingChange::Label { room, .. }
+            | NamingChange::LabelDraft { room, .. },
         ) = &mut change
         {
             let Naming { links, renamed, pending, dead, labels, commands: _ } = &self.naming;
@@ -101,7 +102,8 @@ impl Shard {
     }
 
     pub(super) fn labelled_summary(&self, disk: DiskId) -> DiskSummary {
-        let labels = self.naming.labels.get(&disk).cloned().unwrap_or_default();
+        let mut labels = self.naming.labels.get(&disk).cloned().unwrap_or_default();
+        labels.extend(self.has_only_snapshots(disk).then(|| (DELETED_LABEL.into(), "snapshots-kept".into())));
         DiskSummary { labels, ..self.entries[&disk].summary() }
     }
 
@@ -154,6 +156,9 @@ impl Shard {
             NamingChange::Disown(link) => self.disown(link),
             NamingChange::Label { disk, ticket, seen, ref labels, room } => {
                 self.label(disk, ticket, seen, labels, room)?;
+            }
+            NamingChange::LabelDraft { disk, ref labels, room } => {
+                return self.label_draft(disk, labels, room);
             }
         }
         Ok(true)
@@ -260,11 +265,25 @@ impl Shard {
 
     fn disown(&mut self, link: Link) {
         if self.name_by(link).is_some() {
-            let name = self.made_up_name(link.disk);
-            self.naming.abort_rename(link.disk);
-            self.change_name(link.disk, name.clone());
-            self.list(name, link.disk);
+            self.give_made_up_name(link.disk, RECOVERED);
         }
+    }
+
+    pub(super) fn give_made_up_name(&mut self, disk: DiskId, stem: &str) {
+        let name = self.made_up_name(disk, stem);
+        self.naming.abort_rename(disk);
+        self.change_name(disk, name.clone());
+        self.list(name, disk);
+    }
+
+    /// `false` means that the reservation has ended. So a late copy never changes the labels of a listed disk.
+    fn label_draft(&mut self, disk: DiskId, labels: &Labels, room: u64) -> Result<bool, Error> {
+        let is_reserved = self.phase(disk) == Some(Phase::Creating);
+        if is_reserved && !self.naming.labels.contains_key(&disk) {
+            self.naming.check_room(room)?;
+            self.naming.labels.insert(disk, labels.clone());
+        }
+        Ok(is_reserved)
     }
 
     fn label(

@@ -41,7 +41,8 @@ impl Shard {
                 Change::UpdateV9(disk, ref listing) => {
                     updates.push((disk, listing, Branch::ZERO, Branch::ZERO))
                 }
-                Change::Update { disk, ref listing, branch, replaces } => {
+                Change::Update { disk, ref listing, branch, replaces }
+                | Change::UpdateWithSnapshots { disk, ref listing, branch, replaces, .. } => {
                     updates.push((disk, listing, branch, replaces));
                 }
                 _ => {}

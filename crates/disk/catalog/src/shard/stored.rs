@@ -15,6 +15,8 @@ use crate::messages::{Draft, Listing};
 
 /// Format 9 has no tag. It begins with a disk's id, whose first byte is 128 or more.
 const FORMAT: u8 = 10;
+/// The same, and then the digests of snapshots. No disk has one before format 12.
+const FORMAT_WITH_DIGESTS: u8 = 12;
 
 #[derive(Deserialize)]
 struct EntryV9 {
@@ -53,18 +55,25 @@ impl From<ShardV9> for Shard {
             removals,
             deletions,
             naming: Naming::default(),
+            digests: BTreeMap::new(),
         }
     }
 }
 
 impl Shard {
     pub fn encode(&self) -> Bytes {
-        codec::encode(&(FORMAT, self))
+        match self.digests.is_empty() {
+            true => codec::encode(&(FORMAT, self)),
+            false => codec::encode(&(FORMAT_WITH_DIGESTS, self, &self.digests)),
+        }
     }
 
     pub fn decode(bytes: &[u8]) -> Result<Self, Malformed> {
         match bytes {
             [FORMAT, rest @ ..] => codec::decode(rest),
+            [FORMAT_WITH_DIGESTS, rest @ ..] => {
+                codec::decode(rest).map(|(shard, digests)| Self { digests, ..shard })
+            }
             _ => codec::decode::<ShardV9>(bytes).map(Self::from),
         }
     }

@@ -39,6 +39,12 @@ fn change() -> impl Strategy<Value = Change> {
                 Change::Update { disk, listing, branch: Branch(branch), replaces: Branch(replaces) }
             }
         ),
+        2 => (disk(), (1..5u64, any::<bool>()).prop_map(listing), any::<bool>(), 0..30u64).prop_map(
+            |(disk, listing, is_kept, room)| {
+                let digest = SnapshotDigest::new(is_kept, [&[("k".into(), "v".into())].into()].into_iter());
+                Change::UpdateWithSnapshots { disk, listing, branch: Branch(0), replaces: Branch(0), digest, room }
+            }
+        ),
         1 => (0..6u64).prop_map(|prefix| branched(prefix, None)),
         1 => disk().prop_map(|disk| Change::Bury(disk, Some(1))),
         1 => disk().prop_map(Change::Forget),
@@ -62,6 +68,10 @@ proptest! {
             let before: Vec<_> = disks.iter().map(|&disk| shard.fate(disk)).collect();
             shard.apply(&change);
             prop_assert!(shard.is_possible(LogId(0)));
+            prop_assert_eq!(&Shard::decode(&shard.encode()).unwrap().digests, &shard.digests);
+            // However little room they had.
+            let found = shard.may_have_snapshots(&[Term::new("k", Some("v"))], None);
+            prop_assert!(found.iter().map(|(_, disk)| disk).eq(shard.digests.keys()));
             for (&disk, before) in disks.iter().zip(before) {
                 let after = shard.fate(disk);
                 match before {
@@ -187,6 +197,7 @@ fn the_largest_checkpoint_fits_with_room_to_spare() {
             &Listing { as_of: Position(u64::MAX), size: u64::MAX, reserved_at, ..Listing::default() },
             Branch(u64::MAX),
             Branch::ZERO,
+            None,
         );
     }
     assert!(kelpie_types::codec::size(&shard) < bounds.checkpoint_bytes / 4 * 3);

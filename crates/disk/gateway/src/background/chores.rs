@@ -3,7 +3,7 @@
 use std::cell::{Cell, OnceCell};
 use std::rc::Rc;
 
-use kelpie_catalog::Listing;
+use kelpie_catalog::{Listing, SnapshotDigest};
 use kelpie_env::{Instant, race};
 use kelpie_epoch::View;
 use kelpie_holder::Garbage;
@@ -25,14 +25,16 @@ pub(crate) struct Told {
     pub buried_in: OnceCell<Rc<View>>,
 }
 
-fn listing_of(meta: &Meta) -> Listing {
-    Listing {
+/// What the catalog is to know of a disk.
+pub fn listing_of(meta: &Meta) -> (Listing, SnapshotDigest) {
+    let listing = Listing {
         as_of: meta.listing_changed,
         size: meta.size,
         flat: !meta.inherits,
-        deleted: meta.deleted,
+        deleted: meta.is_gone(),
         reserved_at: meta.reserved_at(),
-    }
+    };
+    (listing, SnapshotDigest::new(meta.deleted && !meta.is_gone(), meta.snapshot_labels()))
 }
 
 impl Gateway {

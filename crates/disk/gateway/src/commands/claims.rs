@@ -19,6 +19,7 @@ pub fn claim_of(head: &[u8]) -> Claim {
 pub(crate) fn claim_of_action(action: &Action) -> Claim {
     match action {
         Action::Delete { .. }
+        | Action::DeleteKeepingSnapshots
         | Action::DeleteSnapshot { .. }
         | Action::Release { .. }
         | Action::Reservation(ReservationChange::Detach { .. }) => Claim::Free,
@@ -36,7 +37,9 @@ pub(crate) fn claim_of_action(action: &Action) -> Claim {
         Action::Resize { .. }
         | Action::SetLimits(_)
         | Action::Snapshot { .. }
+        | Action::LabelledSnapshot { .. }
         | Action::Hold { .. }
+        | Action::HoldPresent { .. }
         | Action::Mirror(_)
         | Action::Renaming
         | Action::Salvaged { .. }

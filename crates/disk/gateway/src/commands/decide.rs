@@ -70,7 +70,7 @@ impl Proposal {
             _ if !has_ticket => None,
             Ok(Verdict::AlreadyDone) => head.call_off(action, ticket, seen).map(|errand| errand.record()),
             // These reasons never pass.
-            Err(Refusal::Superseded | Refusal::NoSuchDisk) => None,
+            Err(Refusal::Superseded | Refusal::NoSuchDisk | Refusal::OnlySnapshotsLeft) => None,
             Err(_) => (!was_refused()).then(|| action.refusal()),
         };
         Decision { verdict, record: recorded.map(|action| Op::act(ticket, action)) }

@@ -59,7 +59,7 @@ impl Gateway {
                 }
                 Command::CountCommands => {
                     let meta = disk.describe(&session, Settle::No).await?.meta;
-                    Ok(if meta.deleted {
+                    Ok(if meta.is_gone() {
                         Reply::Refused(Refusal::NoSuchDisk)
                     } else {
                         Reply::Counted(meta.recent.count())
@@ -78,7 +78,7 @@ impl Gateway {
                 }
                 Command::FindLastRollback => {
                     let reply = match &*session.head() {
-                        head if head.deleted => Reply::Refused(Refusal::NoSuchDisk),
+                        head if let Err(refusal) = head.check_is_live() => Reply::Refused(refusal),
                         head if head.mirror.is_some() => Reply::Refused(Refusal::IsMirror),
                         head => Reply::RolledBackAt(head.rolled_back),
                     };

@@ -33,7 +33,7 @@ impl Disk {
         let action = &proposal.action;
         let ends_transfer = session.head().ends_transfer(action);
         let needs_vacancy = match action {
-            Action::Rollback { .. } | Action::Delete { .. } | Action::Mirror(_) => !ends_transfer,
+            _ if action.ends_live_inode() || matches!(action, Action::Mirror(_)) => !ends_transfer,
             Action::Reservation(ReservationChange::Attach(application)) => {
                 !application.force && session.head().reservation.is_none()
             }
@@ -41,12 +41,11 @@ impl Disk {
         };
         let vet = || proposal.vet(&session.head(), &session.rt);
         // These can't be repeated without end, and may be what lets write-back go on.
-        let deletes = matches!(
-            action,
-            Action::Delete { .. }
-                | Action::DeleteSnapshot { .. }
-                | Action::Reservation(ReservationChange::Detach { .. })
-        );
+        let deletes = action.deletes_disk()
+            || matches!(
+                action,
+                Action::DeleteSnapshot { .. } | Action::Reservation(ReservationChange::Detach { .. })
+            );
         if !(deletes && vet() == Ok(Verdict::Append)) {
             let claim = match vet() {
                 Ok(Verdict::Append) => claim_of_action(action),
@@ -79,7 +78,7 @@ impl Disk {
         if deletes && (objection.is_some() || is_in_use) {
             session.admit_command(Claim::Note).await?;
         }
-        let barrier = matches!(action, Action::Snapshot { .. }).then(|| self.order.barrier());
+        let barrier = action.takes_snapshot().then(|| self.order.barrier());
         if let Some(barrier) = &barrier {
             let _ = session.rt.timeout(timeouts::SNAPSHOT_BARRIER, barrier.reached()).await;
         }

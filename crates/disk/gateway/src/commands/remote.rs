@@ -14,7 +14,12 @@ impl Gateway {
     async fn command(&self, disk: DiskId, command: Command, deadline: Instant) -> Result<Reply, Error> {
         let changes = !matches!(command, Command::Describe(_) | Command::CountCommands);
         let delete_ticket = match command {
-            Command::Act { ticket, action: Action::Delete { .. }, .. } => Some(ticket),
+            // The last snapshot of a deleted disk takes the rest with it.
+            Command::Act { ticket, ref action, .. }
+                if action.deletes_disk() || matches!(action, Action::DeleteSnapshot { .. }) =>
+            {
+                Some(ticket)
+            }
             _ => None,
         };
         let (request, rt) = (Request { disk, command }, self.rt());
@@ -62,6 +67,7 @@ impl Gateway {
         Err(if maybe_done { Error::Unknown } else { Error::Unavailable })
     }
 
+    /// Of a disk, or of the snapshots that one has kept through its deletion.
     pub async fn describe(
         &self,
         disk: DiskId,
@@ -69,10 +75,10 @@ impl Gateway {
         deadline: Instant,
     ) -> Result<Description, Error> {
         let description = self.describe_log(disk, settle, deadline).await?;
-        if description.meta.deleted { Err(Refusal::NoSuchDisk.into()) } else { Ok(description) }
+        if description.meta.is_gone() { Err(Refusal::NoSuchDisk.into()) } else { Ok(description) }
     }
 
-    /// The same, even of a deleted disk whose snapshots live on for its clones.
+    /// The same, even of a disk that is gone, and whose snapshots live on only for its clones.
     pub async fn describe_log(
         &self,
         disk: DiskId,
@@ -94,17 +100,36 @@ impl Gateway {
         }
     }
 
-    /// Finds a snapshot, and waits until it can be read from objects. Room may have been made a moment ago, so it is
-    /// refused for lack of that only near the deadline.
+    /// Finds a snapshot, and waits until it can be read from objects.
     pub async fn stored_snapshot(
         &self,
         disk: DiskId,
         name: &str,
         deadline: Instant,
     ) -> Result<(Meta, Snapshot), Error> {
+        self.until_stored(disk, |meta| meta.snapshot(name), deadline).await
+    }
+
+    /// The same for the one that a clone holds, though it has been deleted, or its disk has.
+    pub async fn held_snapshot(
+        &self,
+        disk: DiskId,
+        clone: DiskId,
+        deadline: Instant,
+    ) -> Result<Snapshot, Error> {
+        Ok(self.until_stored(disk, |meta| meta.snapshot_held_for(clone), deadline).await?.1)
+    }
+
+    /// Room may have been made a moment ago, so it is refused for lack of that only near the deadline.
+    async fn until_stored(
+        &self,
+        disk: DiskId,
+        find: impl Fn(&Meta) -> Option<&Snapshot>,
+        deadline: Instant,
+    ) -> Result<(Meta, Snapshot), Error> {
         let gives_up =
             |it: &Description| it.is_out_of_space && self.rt().now() + timeouts::WRITER_SEARCH >= deadline;
-        let (description, snapshot) = self.await_snapshot(disk, name, deadline, gives_up).await?;
+        let (description, snapshot) = self.await_snapshot(disk, find, deadline, gives_up).await?;
         if snapshot.position > description.settled {
             return Err(Refusal::NoRoomForSnapshot.into());
         }
@@ -119,7 +144,7 @@ impl Gateway {
         deadline: Instant,
     ) -> Result<OpenSnapshot, Error> {
         let (description, snapshot) =
-            self.await_snapshot(disk, name, deadline, |it| it.is_out_of_space).await?;
+            self.await_snapshot(disk, |meta| meta.snapshot(name), deadline, |it| it.is_out_of_space).await?;
         let is_stored = snapshot.position <= description.settled;
         let is_of_mirror = description.meta.mirror.is_some();
         let lease = if is_of_mirror {
@@ -134,14 +159,16 @@ impl Gateway {
     async fn await_snapshot(
         &self,
         disk: DiskId,
-        name: &str,
+        find: impl Fn(&Meta) -> Option<&Snapshot>,
         deadline: Instant,
         ends_wait: impl Fn(&Description) -> bool,
     ) -> Result<(Description, Snapshot), Error> {
         let mut settle = Settle::No;
         loop {
-            let description = self.describe(disk, settle, deadline).await?;
-            let snapshot = description.meta.snapshot(name).ok_or(Refusal::NoSuchSnapshot)?.clone();
+            let description = self.describe_log(disk, settle, deadline).await?;
+            let absence =
+                if description.meta.is_gone() { Refusal::NoSuchDisk } else { Refusal::NoSuchSnapshot };
+            let snapshot = find(&description.meta).ok_or(absence)?.clone();
             if snapshot.position <= description.settled || ends_wait(&description) {
                 return Ok((description, snapshot));
             }

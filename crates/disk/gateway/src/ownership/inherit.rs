@@ -118,7 +118,9 @@ fn lasting_snapshots(steps: &[Step], left: &[Snapshot]) -> BTreeSet<Position> {
     let mut by_name = BTreeMap::new();
     for step in steps {
         match step.op.action() {
-            Some(Action::Snapshot { name, .. }) => _ = by_name.insert(name, step.position),
+            Some(Action::Snapshot { name, .. } | Action::LabelledSnapshot { name, .. }) => {
+                _ = by_name.insert(name, step.position)
+            }
             Some(Action::Rollback { name }) => lasting.extend(by_name.get(name)),
             _ => {}
         }

@@ -51,7 +51,7 @@ impl Surcharges {
             }
             // The pages that earlier checkpoints have patched are rewritten now. Those that are edited after
             // this will be again.
-            (_, Some(Action::Snapshot { .. } | Action::StoreInode)) => {
+            (_, Some(action)) if action.takes_snapshot() || *action == Action::StoreInode => {
                 let is_first = std::mem::replace(&mut self.stored_at, step.position) <= base.through;
                 let patched = if is_first { COPIES_OF_A_PAGE * base.meta.inode.rewrite_bytes() } else { 0 };
                 let root = if std::mem::take(&mut self.edited).is_empty() { 0 } else { ROOT_COST };

@@ -134,8 +134,9 @@ impl<'a, P: Pages> Folder<'a, P> {
         /// A command looks through the snapshots, and this many cost about as much as a block.
         const SNAPSHOTS_PER_BLOCK: usize = 32;
         let action = step.op.action();
-        let ends_live_inode = matches!(action, Some(Action::Rollback { .. } | Action::Delete { .. }));
-        let stores = matches!(action, Some(Action::Snapshot { .. } | Action::Flattened | Action::StoreInode));
+        let ends_live_inode = action.is_some_and(Action::ends_live_inode);
+        let stores = action
+            .is_some_and(|it| it.takes_snapshot() || matches!(it, Action::Flattened | Action::StoreInode));
         let freezes = matches!(action, Some(Action::Freeze | Action::Salvaged { .. }));
         if ends_live_inode || stores || freezes {
             self.close().await;

@@ -3,17 +3,20 @@
 mod chores;
 mod create;
 mod naming;
+mod snapshots;
 
 use std::rc::Rc;
 
+use kelpie_epoch::Feature;
 use kelpie_gateway::Settle;
 use kelpie_inode::{Action, Inode, MirrorChange, Sampling};
 use kelpie_node_api::{
-    DiskCommand, DiskDetails, DiskSummary, Error, Limits, Location, Refusal, SnapshotInfo, Ticket,
-    check_name, check_size,
+    DiskCommand, DiskDetails, DiskSummary, Error, Labels, Limits, Location, Refusal, Ticket, check_name,
+    check_new_labels, check_size,
 };
 use kelpie_types::{BLOCK_SIZE, BLOCKS_PER_OBJECT, DiskId, ObjectId, Slot};
 
+use self::create::Order;
 use crate::durability::nameless::Nameless;
 use crate::health::usage::QUICK_WAIT;
 use crate::wiring::context::Context;
@@ -41,16 +44,18 @@ impl Disks {
         let ticket = ticket.bound_to(&command);
         let (disk, deadline) = (ticket.disk.map(DiskId).ok_or(Refusal::NoSuchDisk), self.cx.deadline());
         let named = |snapshot: String| check_name(&snapshot).map(|()| snapshot);
+        let create = |source, size, labels| {
+            Box::pin(self.create(Order { name, source, size, labels, ticket, prefix }))
+        };
         let action = match command {
-            DiskCommand::Create { size } => {
-                return self
-                    .settle_creation(name, ticket, self.create(name, size, ticket, prefix).await)
-                    .await;
-            }
+            DiskCommand::Create { size } => return create(None, Some(size), Labels::new()).await,
             DiskCommand::Clone { parent, snapshot } => {
-                let outcome = self.create_clone(name, &parent, &named(snapshot)?, ticket, prefix).await;
-                return self.settle_creation(name, ticket, outcome).await;
+                let source = format!("{}@{}", named(parent)?, named(snapshot)?);
+                return create(Some(source), None, Labels::new()).await;
             }
+            // A driver's repeat must learn that its disk is there, though the source has gone since.
+            DiskCommand::Provision { .. } if disk.is_ok() => return Err(Refusal::NameTaken.into()),
+            DiskCommand::Provision { from, size, labels } => return create(from, size, labels).await,
             DiskCommand::Rename { to } => return self.rename(disk?, name, &to, ticket, prefix).await,
             DiskCommand::Label { labels } => return self.label(disk?, labels, ticket, prefix).await,
             DiskCommand::Reconnect => {
@@ -69,10 +74,18 @@ impl Disks {
                 return self.nameless.delete_without_log(name, disk?).await;
             }
             DiskCommand::Delete { with_snapshots } => Action::Delete { with_snapshots },
+            DiskCommand::DeleteKeepingSnapshots => {
+                self.check_can_provision().map(|()| Action::DeleteKeepingSnapshots)?
+            }
             DiskCommand::ForceDelete { with_snapshots } => {
                 return self.cx.gateway.force_delete(disk?, ticket, with_snapshots, deadline).await;
             }
-            DiskCommand::CreateSnapshot { snapshot } => {
+            DiskCommand::CreateLabelledSnapshot { snapshot, labels } if !labels.is_empty() => {
+                check_new_labels(&labels).and(self.check_can_provision())?;
+                Action::LabelledSnapshot { name: named(snapshot)?, created: self.cx.rt().unix_time(), labels }
+            }
+            DiskCommand::CreateSnapshot { snapshot }
+            | DiskCommand::CreateLabelledSnapshot { snapshot, .. } => {
                 Action::Snapshot { name: named(snapshot)?, created: self.cx.rt().unix_time() }
             }
             DiskCommand::DeleteSnapshot { snapshot } => Action::DeleteSnapshot { name: named(snapshot)? },
@@ -83,6 +96,12 @@ impl Disks {
             DiskCommand::Rollback { snapshot } => Action::Rollback { name: named(snapshot)? },
         };
         self.cx.gateway.act(disk?, ticket.id, ticket.disk_seen, action, deadline).await
+    }
+
+    fn check_can_provision(&self) -> Result<(), Refusal> {
+        let why = "it needs format 12; run `kelpie cluster upgrade` once every node has this release";
+        let is_allowed = self.cx.peers.view().allows(Feature::Provisioning);
+        if is_allowed { Ok(()) } else { Err(Refusal::NotReady { why: why.into() }) }
     }
 
     pub async fn list(&self) -> Result<Vec<DiskSummary>, Error> {
@@ -120,26 +139,12 @@ impl Disks {
                 reservation: meta.reservation_info(),
                 snapshots: meta.visible_snapshots().count() as u64,
                 limits: meta.limits,
+                deleted: meta.deleted,
                 version: Some(meta.version()),
                 mirror: meta.mirror_info(self.cx.rt().unix_time(), view.losses.serial),
                 outage: meta.reservation_info().map_or(meta.guests.outage.into(), |held| held.outage),
             });
         }
-    }
-
-    pub async fn snapshots(&self, name: &str) -> Result<Vec<SnapshotInfo>, Error> {
-        let deadline = self.cx.deadline();
-        let disk = DiskId(self.cx.find_disk(name, deadline).await?.id);
-        let meta = self.cx.gateway.describe(disk, Settle::No, deadline).await?.meta;
-        let describe = |snapshot: &kelpie_inode::Snapshot| SnapshotInfo {
-            name: snapshot.name.to_string(),
-            size: snapshot.size,
-            created: snapshot.created,
-            clones: snapshot.holds.len() as u64,
-            content_id: snapshot.content_id(),
-            position: Some(snapshot.position.0),
-        };
-        Ok(meta.visible_snapshots().map(describe).collect())
     }
 
     pub async fn locate(&self, name: &str, offset: u64) -> Result<Location, Error> {

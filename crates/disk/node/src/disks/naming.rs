@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use kelpie_env::sabotage::{Rule, broken};
 use kelpie_inode::Action;
-use kelpie_node_api::{Error, Refusal, Ticket, check_labels, check_name};
+use kelpie_node_api::{Error, Refusal, Ticket, check_labels, check_name, check_new_labels};
 use kelpie_types::DiskId;
 
 use super::Disks;
@@ -70,6 +70,9 @@ impl Disks {
         prefix: Option<&str>,
     ) -> Result<(), Error> {
         check_labels(labels.iter().map(|(key, value)| (&**key, value.as_deref().unwrap_or_default())))?;
+        check_new_labels(
+            &labels.iter().filter_map(|(key, value)| Some((key.clone(), value.clone()?))).collect(),
+        )?;
         self.cx.catalog.label(disk, labels, ticket, prefix, self.cx.deadline()).await
     }
 }

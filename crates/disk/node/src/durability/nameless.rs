@@ -125,15 +125,12 @@ impl Nameless {
             reserved_at: meta.reserved_at(),
             ..DiskSummary::default()
         };
-        let listing = Listing {
-            flat: !meta.inherits,
-            deleted: meta.deleted,
-            reserved_at: meta.reserved_at(),
-            ..Listing::default()
-        };
-        let relisted = self.cx.catalog.relist(summary, listing, self.cx.deadline()).await;
+        let (listing, digest) = kelpie_gateway::listing_of(&meta);
+        // The entry is of no branch yet, so whatever the disk's writer sends must count as newer.
+        let listing = Listing { as_of: Default::default(), ..listing };
+        let relisted = self.cx.catalog.relist(summary, (listing, digest), self.cx.deadline()).await;
         relisted.map_err(|_| Error::Unavailable)?;
-        if !meta.deleted {
+        if !meta.is_gone() {
             tracing::warn!(
                 id = disk.0,
                 "a disk's name was lost; it is now listed under one that begins `recovered-`"

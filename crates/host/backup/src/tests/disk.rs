@@ -119,7 +119,15 @@ impl Snapshots for MemoryDisk<'_> {
                 let (size, position) = (image.len() as u64 * BLOCK, Some(past.len() as u64));
                 let (created, content_id) = (fastrand::u64(..1 << 32), past.len().to_string());
                 snapshots.push((
-                    SnapshotInfo { name, size, created, clones: 0, content_id, position },
+                    SnapshotInfo {
+                        name,
+                        size,
+                        created,
+                        clones: 0,
+                        content_id,
+                        position,
+                        labels: Default::default(),
+                    },
                     image.clone(),
                 ));
             }

@@ -2,7 +2,8 @@
 
 use hyper::Method;
 use kelpie_node_api::{
-    DiskFilter, DiskSummary, Events, LoadFilter, Loads, Refusal, Space, UsageMode, check_name,
+    DiskFilter, DiskSummary, Events, FoundSnapshot, LoadFilter, Loads, Refusal, SnapshotFilter, Space,
+    UsageMode, check_name,
 };
 
 use super::exchange::Call;
@@ -17,6 +18,24 @@ impl Client {
         let rest =
             query([("prefix", prefix), ("label", label), ("node", node), ("after", after), ("limit", limit)]);
         self.get(format!("/v1/disks?usage={usage}{rest}")).await
+    }
+
+    /// One page if the filter has a limit, and otherwise all.
+    pub async fn find_snapshots(&self, filter: &SnapshotFilter) -> Result<Vec<FoundSnapshot>, ClientError> {
+        filter.check()?;
+        let (mut all, size) = (Vec::<FoundSnapshot>::new(), filter.page_size());
+        loop {
+            let SnapshotFilter { label, disk_id, prefix, after, limit } = filter.clone();
+            let (after, disk_id) =
+                (all.last().map(FoundSnapshot::full_name).or(after), disk_id.map(|id| id.to_string()));
+            let rest = query([("label", label), ("disk_id", disk_id), ("prefix", prefix), ("after", after)]);
+            let page: Vec<_> = self.get(format!("/v1/snapshots?limit={size}{rest}")).await?;
+            let is_last = page.len() < size || limit.is_some();
+            all.extend(page);
+            if is_last {
+                return Ok(all);
+            }
+        }
     }
 
     pub async fn space(&self, usage: UsageMode) -> Result<Space, ClientError> {

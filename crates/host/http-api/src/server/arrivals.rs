@@ -53,7 +53,9 @@ pub(super) async fn check_is_agreed<N: Control>(
         (Role::VmHost, ReservationCommand::Migrate { .. }, None) => (name.to_owned(), false),
         (
             Role::VmHost,
-            ReservationCommand::Migrate { .. } | ReservationCommand::Attach { .. },
+            ReservationCommand::Migrate { .. }
+            | ReservationCommand::Attach { .. }
+            | ReservationCommand::Follow { .. },
             Some((disk, _)),
         ) => (disk.to_owned(), true),
         _ => return Ok(()),

@@ -2,7 +2,7 @@
 
 use axum::http::Method;
 use kelpie_client::Fault;
-use kelpie_node_api::{DiskCommand, GuestSocket, ReservationCommand, Role, TokenInfo, name_at};
+use kelpie_node_api::{DiskCommand, Elsewhere, GuestSocket, ReservationCommand, Role, TokenInfo, name_at};
 
 /// What a call is about, for a token that is confined to some disks.
 enum Subject {
@@ -20,7 +20,7 @@ const EVERYBODY: &[Role] = &[Role::Viewer, Role::VmHost, Role::DiskManager];
 fn rule(method: &Method, route: &str) -> (&'static [Role], Subject) {
     let is_look = method == Method::GET || method == Method::HEAD;
     match (is_look, route.strip_prefix("/v1/disks/{name}").ok_or(route)) {
-        (true, Err("/v1/node" | "/v1/disks")) => (EVERYBODY, Subject::Harmless),
+        (true, Err("/v1/node" | "/v1/disks" | "/v1/snapshots")) => (EVERYBODY, Subject::Harmless),
         (
             true,
             Err("/v1/status" | "/v1/node/counters" | "/v1/nodes/{name}/drives" | "/v1/cluster/loss-preview")
@@ -64,7 +64,9 @@ pub(super) fn check_call(
 pub(super) fn check_command(caller: &TokenInfo, command: &DiskCommand) -> Result<(), Fault> {
     match command {
         // A clone reads all that its parent holds.
-        DiskCommand::Clone { parent, .. } => check_reaches(caller, parent),
+        DiskCommand::Clone { parent, .. } | DiskCommand::Provision { from: Some(parent), .. } => {
+            check_reaches(caller, parent)
+        }
         DiskCommand::Rename { to } => check_reaches(caller, to),
         _ => Ok(()),
     }
@@ -73,6 +75,10 @@ pub(super) fn check_command(caller: &TokenInfo, command: &DiskCommand) -> Result
 pub(super) fn check_reservation(caller: &TokenInfo, command: &ReservationCommand) -> Result<(), Fault> {
     let (node, socket, ends_others) = match command {
         ReservationCommand::Attach { node, socket, force, .. } => (node, socket.as_ref(), *force),
+        // A host's word isn't enough to take a disk from another, even for a migration.
+        ReservationCommand::Follow { node, socket, elsewhere, .. } => {
+            (node, socket.as_ref(), *elsewhere != Elsewhere::Refuse)
+        }
         ReservationCommand::Migrate { to, socket, .. } => (to, socket.as_ref(), false),
         ReservationCommand::Detach { node, .. } | ReservationCommand::DetachIfDown { node } => {
             (node, None, false)
@@ -82,7 +88,9 @@ pub(super) fn check_reservation(caller: &TokenInfo, command: &ReservationCommand
         let own = caller.node.as_deref().unwrap_or_default();
         return Err(forbidden(
             caller,
-            format!("reserves and releases only at node {own}, and forces no attach"),
+            format!(
+                "reserves and releases only at node {own}, and forces no attach, nor follows a VM from another"
+            ),
         ));
     }
     socket.map_or(Ok(()), |socket| check_socket(caller, socket))
@@ -95,6 +103,16 @@ pub(super) fn check_socket(caller: &TokenInfo, socket: &GuestSocket) -> Result<(
         caller,
         format!("can't have a socket that is named after {name:?}; give it your own disk's name"),
     ))
+}
+
+/// Narrows a listing's prefix to what the token reaches, and says whether anything is left. This comes before the page is
+/// cut, or one of other tokens' disks would look like the last.
+pub(super) fn confine(caller: &TokenInfo, prefix: &mut Option<String>) -> bool {
+    let wanted = prefix.as_deref().unwrap_or_default();
+    if caller.prefix.as_ref().is_some_and(|own| own.starts_with(wanted)) {
+        prefix.clone_from(&caller.prefix);
+    }
+    caller.reaches(prefix.as_deref().unwrap_or_default())
 }
 
 fn check_reaches(caller: &TokenInfo, disk: &str) -> Result<(), Fault> {

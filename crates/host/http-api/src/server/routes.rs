@@ -14,8 +14,8 @@ use kelpie_client::protocol::fault::Failure;
 use kelpie_client::{About, Fault, LossPreview};
 use kelpie_node_api::{
     CheckOptions, CheckReport, ClusterCommand, Control, DiskCommand, DiskDetails, DiskFilter, DiskSummary,
-    DiskUrl, DriveCommand, Error, Grant, Health, Location, NodeDrives, NodeMetrics, Refusal, SnapshotInfo,
-    Space, Stakes, Status, Ticket, TokenInfo, check_export_name, check_name,
+    DiskUrl, DriveCommand, Error, FoundSnapshot, Grant, Health, Location, NodeDrives, NodeMetrics, Refusal,
+    SnapshotFilter, SnapshotInfo, Space, Stakes, Status, Ticket, TokenInfo, check_export_name, check_name,
 };
 use serde::Deserialize;
 use utoipa::openapi::security::{Http, HttpAuthScheme, SecurityScheme};
@@ -37,7 +37,7 @@ pub(super) type Answer<T> = Result<Json<T>, Rejection>;
     security(("token" = [])),
     paths(
         ping, about, arrivals::receive, counters, status, administer, stakes, loss_preview, note_loss_preview,
-        drives, change_drive, check_leaks, disks, disk, snapshots, diff::diff, locate,
+        drives, change_drive, check_leaks, disks, disk, snapshots, find_snapshots, diff::diff, locate,
         url, ticket, execute, reserve, check_disk, session::open, metrics::scrape,
         tokens::list, tokens::create, tokens::confirm, tokens::revoke, super::dashboard::key,
         insight::space, insight::loads, insight::disk_load,
@@ -95,6 +95,7 @@ pub(super) fn routers<N: Control>(link: Arc<Link<N>>, keys: super::ServerKeys) -
         .route("/v1/cluster/check", post(check_leaks::<N>))
         .route("/v1/nodes/{name}/drives", get(drives::<N>).post(change_drive::<N>))
         .route("/v1/disks", get(disks::<N>))
+        .route("/v1/snapshots", get(find_snapshots::<N>))
         .route("/v1/disks/{name}", get(disk::<N>))
         .route("/v1/disks/{name}/snapshots", get(snapshots::<N>))
         .route("/v1/disks/{name}/diff", get(diff::diff::<N>))
@@ -271,11 +272,7 @@ async fn disks<N: Control>(
     Query(mut filter): Query<DiskFilter>,
 ) -> Result<Response, Rejection> {
     filter.check()?;
-    // Before the page is cut, or one of other tokens' disks would look like the last.
-    let wanted = filter.prefix.as_deref().unwrap_or_default();
-    if caller.prefix.as_ref().is_some_and(|own| own.starts_with(wanted)) {
-        filter.prefix.clone_from(&caller.prefix);
-    } else if !caller.reaches(wanted) {
+    if !policy::confine(&caller, &mut filter.prefix) {
         return Ok(link.listings.reply(Vec::<DiskSummary>::new().into()).await?);
     }
     let mut disks = link.list_disks(filter).await?;
@@ -307,6 +304,22 @@ async fn snapshots<N: Control>(
     check_name(&name)?;
     let snapshots = link.ask(|node| async move { node.snapshots(&name).await }).await??;
     Ok(link.listings.reply(snapshots.into()).await?)
+}
+
+/// The snapshots with some labels, or of the disk with some id, among the disks that the token reaches.
+#[utoipa::path(get, path = "/v1/snapshots", params(SnapshotFilter),
+    responses((status = 200, body = Vec<FoundSnapshot>), (status = "default", body = Failure)))]
+async fn find_snapshots<N: Control>(
+    State(link): Node<N>,
+    Extension(caller): Caller,
+    Query(mut filter): Query<SnapshotFilter>,
+) -> Result<Response, Rejection> {
+    filter.check()?;
+    let found = match policy::confine(&caller, &mut filter.prefix) {
+        true => link.ask(|node| async move { node.find_snapshots(&filter).await }).await??,
+        false => Vec::new(),
+    };
+    Ok(link.listings.reply(found.into()).await?)
 }
 
 /// The nodes that hold one byte of a disk, and those that keep its log.

@@ -3,9 +3,8 @@
 use std::path::PathBuf;
 
 use kelpie_client::{Client, ClientError};
-use kelpie_node_api::{DiskCommand, DiskDetails, Parent, check_size};
+use kelpie_node_api::{DiskCommand, DiskDetails, Labels, Parent, check_export_name, check_size};
 
-use super::snapshot::SnapshotName;
 use super::transfer::{Reading, export, import};
 use super::{limit, list, mirror, reserve, tree};
 use crate::error::{Error, Result};
@@ -20,6 +19,8 @@ pub enum Command {
         /// A multiple of 512 bytes, such as 10G
         #[arg(long)]
         size: Size,
+        #[command(flatten)]
+        labels: list::NewLabels,
     },
     /// List disks, with the bytes that each and its snapshots take
     #[command(visible_alias = "ls")]
@@ -67,15 +68,23 @@ pub enum Command {
         /// Delete its snapshots too
         #[arg(long)]
         with_snapshots: bool,
+        /// Keep its snapshots, under a name that begins NAME.deleted-, until they are deleted one by one
+        #[arg(long, conflicts_with_all = ["with_snapshots", "force"])]
+        keep_snapshots: bool,
         /// Your word that no VM has it, if it is stopped and `disk list` says that it is unconfirmed
         #[arg(long)]
         force: bool,
     },
-    /// Make a disk that starts as a snapshot, and shares its data
+    /// Make a disk that starts as a snapshot, or as another disk is now, and shares its data
     Clone {
-        #[arg(value_name = "NAME@SNAP")]
-        from: SnapshotName,
+        #[arg(value_name = "NAME[@SNAP]")]
+        from: String,
         new: String,
+        /// At least its source's [default: its source's]
+        #[arg(long)]
+        size: Option<Size>,
+        #[command(flatten)]
+        labels: list::NewLabels,
     },
     /// Give a clone its own copy of all that it shares
     Flatten { name: String },
@@ -117,9 +126,9 @@ pub enum Command {
 impl Command {
     pub async fn run(self, client: &Client, output: Output) -> Result {
         match self {
-            Self::Create { name, size } => {
+            Self::Create { name, size, labels } => {
                 check_size(size.0)?;
-                client.change(&name, DiskCommand::Create { size: size.0 }).await?;
+                client.change(&name, creation(None, Some(size), labels.into())).await?;
                 output.done(format!("Created {name}, {size}."))
             }
             Self::List(list) => list.run(client, output).await,
@@ -152,7 +161,13 @@ impl Command {
                 }
                 output.done(format!("{name} is now {size}."))
             }
-            Self::Delete { name, with_snapshots, force } => {
+            Self::Delete { name, keep_snapshots: true, .. } => {
+                client.change(&name, DiskCommand::DeleteKeepingSnapshots).await?;
+                output.done(format!(
+                    "Deleted {name}. `kelpie disk list --label kelpie/deleted` shows where any snapshots are kept."
+                ))
+            }
+            Self::Delete { name, with_snapshots, force, .. } => {
                 let delete = if force {
                     DiskCommand::ForceDelete { with_snapshots }
                 } else {
@@ -161,9 +176,9 @@ impl Command {
                 client.change(&name, delete).await?;
                 output.done(format!("Deleted {name}."))
             }
-            Self::Clone { from, new } => {
-                let (parent, snapshot) = from.checked()?;
-                client.change(&new, DiskCommand::Clone { parent, snapshot }).await?;
+            Self::Clone { from, new, size, labels } => {
+                check_export_name(&from)?;
+                client.change(&new, creation(Some(&from), size, labels.into())).await?;
                 output.done(format!("Cloned {from} to {new}."))
             }
             Self::Flatten { name } => {
@@ -179,6 +194,18 @@ impl Command {
             Self::Export { name, file } => export::run(client, &name, &file, output).await,
             Self::Limit { name, change } => limit::run(client, &name, change, output).await,
         }
+    }
+}
+
+/// In the words that a node of 0.3.0 knows, where those will do.
+fn creation(from: Option<&str>, size: Option<Size>, labels: Labels) -> DiskCommand {
+    let size = size.map(|size| size.0);
+    match (from.map(|from| from.split_once('@')), size) {
+        (None, Some(size)) if labels.is_empty() => DiskCommand::Create { size },
+        (Some(Some((parent, snapshot))), None) if labels.is_empty() => {
+            DiskCommand::Clone { parent: parent.into(), snapshot: snapshot.into() }
+        }
+        _ => DiskCommand::Provision { from: from.map(Into::into), size, labels },
     }
 }
 
@@ -218,5 +245,5 @@ fn show(disk: &DiskDetails) -> String {
 }
 
 pub fn parent(parent: &Option<Parent>) -> String {
-    parent.as_ref().map_or("-".into(), |parent| format!("{}@{}", parent.disk, parent.snapshot))
+    parent.as_ref().map_or("-".into(), Parent::to_string)
 }

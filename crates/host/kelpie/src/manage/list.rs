@@ -43,6 +43,20 @@ pub struct Label {
     remove: Vec<String>,
 }
 
+/// The labels of something new.
+#[derive(clap::Args)]
+pub struct NewLabels {
+    /// A label that it has from the start; may be repeated
+    #[arg(long, value_name = "KEY=VALUE", value_parser = key_and_value)]
+    label: Vec<(String, String)>,
+}
+
+impl From<NewLabels> for Labels {
+    fn from(given: NewLabels) -> Self {
+        given.label.into_iter().collect()
+    }
+}
+
 fn key_and_value(text: &str) -> std::result::Result<(String, String), &'static str> {
     let (key, value) = text.split_once('=').ok_or("a label is KEY=VALUE, such as customer=42")?;
     Ok((key.into(), value.into()))

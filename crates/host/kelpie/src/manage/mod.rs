@@ -25,6 +25,8 @@ mod tree;
 
 use std::time::Duration;
 
+use kelpie_node_api::UsageMode;
+
 use crate::error::Result;
 use crate::output::Output;
 use crate::target::Target;
@@ -41,7 +43,12 @@ pub enum Command {
         /// Estimate no snapshot's bytes from a sample
         #[arg(long)]
         exact: bool,
+        /// Measure no disk, and so leave out what disks and snapshots take
+        #[arg(long, conflicts_with = "exact")]
+        quick: bool,
     },
+    /// Show the name of the node that is asked, without asking any other
+    Whoami,
     /// Show the disks that wait longest, their rates, and what they wait for
     Top(top::Top),
     /// Show what went down when, and when it was repaired
@@ -90,7 +97,17 @@ impl Command {
         let client = &target.client().await?;
         match self {
             Self::Status => output.show(&client.status().await?, status::describe),
-            Self::Df { exact } => Box::pin(space::run(client, exact, output)).await,
+            Self::Df { exact, quick } => {
+                let usage = if quick {
+                    UsageMode::Skip
+                } else if exact {
+                    UsageMode::Exact
+                } else {
+                    UsageMode::Wait
+                };
+                Box::pin(space::run(client, usage, output)).await
+            }
+            Self::Whoami => output.show(&client.about().await?, |node| node.name.clone()),
             Self::Top(top) => top.run(client, output).await,
             Self::Events(events) => events.run(client, output).await,
             Self::Check { repair, quick } => check::run(client, repair, quick, output).await,

@@ -2,8 +2,8 @@
 
 use kelpie_client::Client;
 use kelpie_node_api::{
-    Grant, GuestSocket, Machine, OutagePolicy, Protocol, RelayFault, ReservationCommand, ReservationInfo,
-    ReservedNode,
+    Elsewhere, Grant, GuestSocket, Machine, OutagePolicy, Protocol, RelayFault, ReservationCommand,
+    ReservationInfo, ReservedNode, check_name,
 };
 
 use crate::error::{Error, Result};
@@ -64,9 +64,18 @@ pub struct Attach {
     owner: Option<String>,
     #[command(flatten)]
     socket: Socket,
-    /// End any earlier reservation or client
+    /// End any earlier reservation or client; with --follow, only the owner's parts at other nodes
     #[arg(long)]
     force: bool,
+    /// Bring the owner's disk here from wherever it has been; it is refused if the VM may be running at another node
+    #[arg(long, requires = "owner")]
+    follow: bool,
+    /// With --follow, migrate from that node, on the word that `disk migrate --managed` takes
+    #[arg(long, requires = "follow", conflicts_with_all = ["force", "take_over"])]
+    managed: bool,
+    /// With --follow, end the part at that node if it has no client, or if the node is marked down
+    #[arg(long, requires = "follow", conflicts_with = "force")]
+    take_over: bool,
     /// What becomes of a request that can't be served [default: as last given for this disk, or fail]
     #[arg(long)]
     outage: Option<Outage>,
@@ -98,24 +107,31 @@ pub struct Detach {
     /// Like --force, but refused unless the cluster has marked the node down; for HA managers
     #[arg(long, conflicts_with = "force")]
     if_down: bool,
+    /// Only if the reservation is this owner's; it is no error if it isn't, or if there is no such disk
+    #[arg(long, value_name = "ID")]
+    owner: Option<String>,
 }
 
 impl Attach {
     pub async fn run(self, client: &Client, output: Output) -> Result {
-        let Self { name, node, owner, socket, force, outage } = self;
+        let Self { name, node, owner, socket, force, follow, managed, take_over, outage } = self;
         let outage = outage.map(|outage| match outage {
             Outage::Fail => OutagePolicy::Fail,
             Outage::Wait => OutagePolicy::Wait,
         });
         let (is_undeclared, machine) = (socket.vhost.is_some() && socket.machine.is_none(), socket.machine());
         let socket = socket.chosen();
-        let command = ReservationCommand::Attach {
-            node,
-            owner: owner.clone(),
-            socket: socket.clone(),
-            machine,
-            outage,
-            force,
+        let elsewhere = match (force, managed, take_over) {
+            (true, ..) => Elsewhere::Force,
+            (_, true, _) => Elsewhere::Managed,
+            (.., true) => Elsewhere::TakeOver,
+            _ => Elsewhere::Refuse,
+        };
+        let command = match (owner.clone(), socket.clone()) {
+            (Some(owner), socket) if follow => {
+                ReservationCommand::Follow { node, owner, socket, machine, outage, elsewhere }
+            }
+            (owner, socket) => ReservationCommand::Attach { node, owner, socket, machine, outage, force },
         };
         show_grant(&name, client.reserve(&name, command).await?, output)?;
         let is_prepared = match owner.zip(socket) {
@@ -145,14 +161,19 @@ impl Migrate {
 
 impl Detach {
     pub async fn run(self, client: &Client, output: Output) -> Result {
-        let Self { name, node, force, if_down } = self;
+        let Self { name, node, force, if_down, owner } = self;
         let command = if if_down {
             ReservationCommand::DetachIfDown { node: node.clone() }
         } else {
             ReservationCommand::Detach { node: node.clone(), force }
         };
-        client.reserve(&name, command).await?;
-        output.done(format!("{name} is not reserved at {node}."))
+        let Some(owner) = owner else {
+            client.reserve(&name, command).await?;
+            return output.done(format!("{name} is not reserved at {node}."));
+        };
+        check_name(&name)?;
+        client.release_by(&name, command, &owner).await?;
+        output.done(format!("{name} is not reserved at {node} for {owner}."))
     }
 }
 

@@ -4,8 +4,11 @@ use std::fmt;
 use std::str::FromStr;
 
 use kelpie_client::Client;
-use kelpie_node_api::{ChangedRange, DiskCommand, Refusal, SnapshotInfo, check_name};
+use kelpie_node_api::{
+    ChangedRange, DiskCommand, FoundSnapshot, Labels, Refusal, SnapshotFilter, SnapshotInfo, check_name,
+};
 
+use super::list::{NewLabels, describe_labels};
 use crate::error::{Error, Result};
 use crate::output::{Output, headed};
 use crate::units::{Size, date};
@@ -39,7 +42,7 @@ impl SnapshotName {
         Ok((self.disk.clone(), self.snapshot.clone()))
     }
 
-    async fn change(&self, client: &Client, command: fn(String) -> DiskCommand) -> Result {
+    async fn change(&self, client: &Client, command: impl FnOnce(String) -> DiskCommand) -> Result {
         let (disk, snapshot) = self.checked()?;
         Ok(client.change(&disk, command(snapshot)).await?)
     }
@@ -51,10 +54,24 @@ pub enum Command {
     Create {
         #[arg(value_name = "NAME@SNAP")]
         name: SnapshotName,
+        #[command(flatten)]
+        labels: NewLabels,
     },
-    /// List a disk's snapshots, oldest first
+    /// List a disk's snapshots, oldest first, or those of any disks that have a label
     #[command(visible_alias = "ls")]
-    List { name: String },
+    List {
+        #[arg(required_unless_present_any = ["label", "disk_id"], conflicts_with_all = ["label", "disk_id", "prefix"])]
+        name: Option<String>,
+        /// Only snapshots with this label; may be repeated
+        #[arg(long, value_name = "KEY[=VALUE]")]
+        label: Vec<String>,
+        /// Only those of the disk with this id, whatever it is called now
+        #[arg(long, value_name = "ID")]
+        disk_id: Option<u64>,
+        /// Only those of disks whose names begin with this
+        #[arg(long)]
+        prefix: Option<String>,
+    },
     /// List the ranges that have changed between two snapshots of a disk
     Diff {
         #[arg(value_name = "NAME@OLD")]
@@ -78,11 +95,23 @@ pub enum Command {
 impl Command {
     pub async fn run(self, client: &Client, output: Output) -> Result {
         match self {
-            Self::Create { name } => {
-                name.change(client, |snapshot| DiskCommand::CreateSnapshot { snapshot }).await?;
+            Self::Create { name, labels } => {
+                let labels = Labels::from(labels);
+                let create = |snapshot| match labels.is_empty() {
+                    true => DiskCommand::CreateSnapshot { snapshot },
+                    false => DiskCommand::CreateLabelledSnapshot { snapshot, labels },
+                };
+                name.change(client, create).await?;
                 output.done(format!("Created {name}."))
             }
-            Self::List { name } => output.show(&client.snapshots(&name).await?, |all| list(&name, all)),
+            Self::List { name: Some(name), .. } => {
+                output.show(&client.snapshots(&name).await?, |all| list(&name, all))
+            }
+            Self::List { name: None, label, disk_id, prefix } => {
+                let label = (!label.is_empty()).then(|| label.join(","));
+                let filter = SnapshotFilter { label, disk_id, prefix, ..SnapshotFilter::default() };
+                output.show(&client.find_snapshots(&filter).await?, |found| list_found(found))
+            }
             Self::Diff { old, new } if old.disk != new.disk => {
                 Err(Error::Usage(format!("{old} and {new} are not snapshots of the same disk")))
             }
@@ -116,8 +145,24 @@ fn list(disk: &str, snapshots: &[SnapshotInfo]) -> String {
     if snapshots.is_empty() {
         return format!("No snapshots yet. Take one with `kelpie snapshot create {disk}@NAME`.");
     }
-    let row = |one: &SnapshotInfo| {
-        [one.name.clone(), Size(one.size).to_string(), one.clones.to_string(), date(one.created)]
-    };
-    headed(["SNAPSHOT", "SIZE", "CLONES", "CREATED"], snapshots.iter().map(row))
+    headed(HEADER, snapshots.iter().map(|one| row(one.name.clone(), one)))
+}
+
+fn list_found(found: &[FoundSnapshot]) -> String {
+    if found.is_empty() {
+        return "No snapshot matches.".into();
+    }
+    headed(HEADER, found.iter().map(|one| row(one.full_name(), &one.snapshot)))
+}
+
+const HEADER: [&str; 5] = ["SNAPSHOT", "SIZE", "CLONES", "CREATED", "LABELS"];
+
+fn row(name: String, one: &SnapshotInfo) -> [String; 5] {
+    [
+        name,
+        Size(one.size).to_string(),
+        one.clones.to_string(),
+        date(one.created),
+        describe_labels(&one.labels),
+    ]
 }

@@ -7,10 +7,9 @@ use crate::error::Result;
 use crate::output::{Output, note, table};
 use crate::units::{Size, count};
 
-pub async fn run(client: &Client, is_exact: bool, output: Output) -> Result {
-    let usage = if is_exact { UsageMode::Exact } else { UsageMode::Wait };
+pub async fn run(client: &Client, usage: UsageMode, output: Output) -> Result {
     let (space, status) = futures::try_join!(client.space(usage), client.status())?;
-    output.show(&space, describe)?;
+    output.show(&space, |space| describe(space, usage))?;
     let drives = status.nodes.iter().filter(|node| node.has_figures()).flat_map(|node| &node.drives);
     if let unseen @ 1.. = drives.filter(|it| it.state.hides_copies() && !it.given_up).count() {
         let drives = count(unseen as u64, "drive");
@@ -21,7 +20,7 @@ pub async fn run(client: &Client, is_exact: bool, output: Output) -> Result {
     Ok(())
 }
 
-fn describe(space: &Space) -> String {
+fn describe(space: &Space, usage: UsageMode) -> String {
     let share =
         |bytes: u64| format!("{:.0}% of usable", bytes as f64 * 100.0 / space.usable_bytes.max(1) as f64);
     let other = space.used_bytes.saturating_sub(space.disk_bytes + space.snapshot_bytes);
@@ -55,7 +54,9 @@ fn describe(space: &Space) -> String {
             count(space.silent_nodes, "node")
         );
     }
-    if space.unmeasured_disks > 0 {
+    if usage == UsageMode::Skip {
+        text += "\nNo disk was measured, so all count as other.";
+    } else if space.unmeasured_disks > 0 {
         let disks = count(space.unmeasured_disks, "disk");
         text += &format!("\nStill measuring {disks}, counted as other. Ask this node again in a moment.");
     }

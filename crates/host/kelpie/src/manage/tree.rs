@@ -114,7 +114,7 @@ fn grow(id: u64, children: &Children, details: &mut BTreeMap<u64, Option<Disk>>)
 fn describe(forest: &[Disk]) -> String {
     let mut rows = Vec::new();
     for disk in forest {
-        let origin = disk.parent.as_ref().map(|from| format!(" (from {}@{})", from.disk, from.snapshot));
+        let origin = disk.parent.as_ref().map(|from| format!(" (from {from})"));
         draw(disk, format!("{}{}", disk.name, origin.unwrap_or_default()), "", &mut rows);
     }
     headed(["NAME", "SIZE", "OWN", "SHARED"], rows)
@@ -124,7 +124,10 @@ fn draw(disk: &Disk, label: String, indent: &str, rows: &mut Vec<[String; 4]>) {
     let [size, own, shared] = [disk.size, disk.own, disk.shared].map(|bytes| Size(bytes).to_string());
     rows.push([label, size, own, shared]);
     for (snapshot, branch, indent) in branches(&disk.snapshots, indent) {
-        let label = format!("{branch}@{}{}", snapshot.name, if snapshot.deleted { " (deleted)" } else { "" });
+        let label = match &*snapshot.name {
+            "" => format!("{branch}(the disk itself)"),
+            name => format!("{branch}@{name}{}", if snapshot.deleted { " (deleted)" } else { "" }),
+        };
         rows.push([label, String::new(), String::new(), String::new()]);
         for (clone, branch, indent) in branches(&snapshot.clones, &indent) {
             draw(clone, branch + &clone.name, &indent, rows);

@@ -14,6 +14,7 @@ mod checking;
 mod clients;
 mod damage;
 mod data_path;
+mod drivers;
 mod drives;
 mod failures;
 mod formats;

@@ -81,6 +81,14 @@ pub fn run_seed_with_runs(seed: u64) -> Summary {
     run(seed, Variant::Runs)
 }
 
+/// The same seed, with clones of disks that are in use, labels on snapshots, and snapshots that outlive their disk.
+///
+/// # Panics
+/// As [`run_seed`] does.
+pub fn run_seed_with_drivers(seed: u64) -> Summary {
+    run(seed, Variant::Drivers)
+}
+
 /// The same seed's faults, among 12 to 16 nodes.
 ///
 /// # Panics
@@ -97,6 +105,7 @@ enum Variant {
     Resumes,
     Runs,
     Fleet,
+    Drivers,
 }
 
 impl Variant {
@@ -108,6 +117,7 @@ impl Variant {
             Self::Resumes => Plan { resumes: true, ..plan },
             Self::Runs if seed.is_multiple_of(3) => Plan { runs: true, ..plan.with_filling(seed) },
             Self::Runs => Plan { runs: true, ..plan },
+            Self::Drivers => Plan { drivers: true, ..plan },
             Self::Fleet => Plan::draw_fleet(seed),
             Self::Chores => Plan { chores: plan::draw_chores(seed, plan.layout.nodes), ..plan },
         }

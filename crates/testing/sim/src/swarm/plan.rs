@@ -49,6 +49,8 @@ pub struct Plan {
     pub resumes: bool,
     /// Most writes are followed at once by others that carry on from them.
     pub runs: bool,
+    /// Tenants also do what only drivers ask for.
+    pub drivers: bool,
     pub episodes: u64,
     /// It comes after the last episode.
     pub filling: Option<Filling>,
@@ -211,6 +213,7 @@ impl Plan {
             chores: Vec::new(),
             resumes: false,
             runs: false,
+            drivers: false,
             lasting_cut: LastingCut::draw(seed, nodes),
             episodes: 2 + random.below(4),
             weather: Conditions::faulty(*random.pick(&[0.0, 0.0, 0.0, 0.001, 0.01])),

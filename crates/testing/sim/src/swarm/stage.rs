@@ -46,6 +46,9 @@ pub struct Work {
     pub checks: u64,
     /// Attempts to attach beside a healthy client, which were duly refused.
     pub refusals: u64,
+    /// Clones of a disk itself, and snapshots that had outlived their disk, each read in full.
+    pub copies_read: u64,
+    pub kept_snapshots_read: u64,
     pub at_rest: AtRest,
     pub vms: VmWork,
 }

@@ -13,6 +13,7 @@ mod copies;
 mod costs;
 mod dead_writers;
 mod diffs;
+mod drivers;
 mod drives;
 mod emptied;
 mod eras;

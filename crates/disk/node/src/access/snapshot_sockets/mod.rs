@@ -107,7 +107,8 @@ impl SnapshotSockets {
         check_export_name(name)?;
         let name = name.to_owned();
         let (node, socket, machine, outage) = match command {
-            ReservationCommand::Attach { node, socket, machine, outage, .. } => {
+            ReservationCommand::Attach { node, socket, machine, outage, .. }
+            | ReservationCommand::Follow { node, socket, machine, outage, .. } => {
                 (node, socket, machine, outage.unwrap_or_default())
             }
             ReservationCommand::Migrate { to, socket, machine, .. } => {

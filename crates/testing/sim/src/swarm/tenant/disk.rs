@@ -77,7 +77,7 @@ impl Tenant {
     }
 
     /// Whether it is a final refusal that only low limits explain. A command is superseded if another try of it met one.
-    fn is_at_a_limit(&self, refusal: &Refusal) -> bool {
+    pub(super) fn is_at_a_limit(&self, refusal: &Refusal) -> bool {
         let has_low_limits = self.stage.plan.layout.bounds != Bounds::STANDARD;
         has_low_limits
             && matches!(
@@ -107,11 +107,11 @@ impl Tenant {
     }
 
     /// Runs a command that needs the disk to have no client, usually after leaving. Says whether it was done.
-    async fn vacate_for(&mut self, command: DiskCommand) -> bool {
+    pub(super) async fn vacate_for(&mut self, command: DiskCommand) -> bool {
         if self.stage.random().chance(0.8) {
             self.leave();
         }
-        let deletes = matches!(command, DiskCommand::Delete { .. });
+        let deletes = matches!(command, DiskCommand::Delete { .. } | DiskCommand::DeleteKeepingSnapshots);
         let began = self.stage.tick();
         match self.commands.run(command.clone()).await {
             Outcome::Done => {}
@@ -174,5 +174,9 @@ impl Tenant {
         let snapshots: Vec<_> = disk.snapshots.iter().map(|it| (it.name.clone(), it.size)).collect();
         let expected = Ok((disk.size, disk.size, snapshots));
         assert_eq!(found, expected, "wrong answer: the description of {}", self.name);
+        if self.stage.plan.drivers {
+            let expected = self.disk().snapshots.clone();
+            assert!(self.find_by_label(&expected).await.is_none_or(|disk| disk == self.name));
+        }
     }
 }

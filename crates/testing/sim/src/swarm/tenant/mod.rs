@@ -2,6 +2,7 @@
 
 mod attachment;
 mod disk;
+mod driver;
 mod snapshots;
 mod vm;
 
@@ -59,6 +60,8 @@ pub struct Tenant {
     departed: Option<Departure>,
     /// When its VM reserved the disk, if it has one.
     reserved_at: Option<Tick>,
+    /// The first snapshot of a disk that was cloned from this one itself.
+    copy: Option<Rc<Snapshot>>,
 }
 
 impl Tenant {
@@ -74,6 +77,7 @@ impl Tenant {
             old_clients: VecDeque::new(),
             departed: None,
             reserved_at: None,
+            copy: None,
         }
     }
 
@@ -92,8 +96,14 @@ impl Tenant {
             let step = async {
                 if self.disk.is_none() {
                     self.make_disk().await;
+                    if self.disk.is_none() {
+                        // The copy keeps its deleted source in the catalog, which may have room for only one.
+                        self.discard_copy().await;
+                    }
                 } else if !self.client.as_ref().is_some_and(Busy::is_well) && stage.random().chance(0.7) {
                     self.attach_anywhere().await;
+                } else if stage.plan.drivers && stage.random().chance(0.4) {
+                    self.act_as_driver().await;
                 } else if stage.is_lull_due() {
                     self.perform_in_lull(deed).await;
                 } else {
@@ -105,6 +115,7 @@ impl Tenant {
         }
         self.leave();
         self.old_clients.clear();
+        self.discard_copy().await;
     }
 
     /// Lets the client go idle until its disk is at rest. It wakes during the deed or after it.

@@ -25,6 +25,11 @@ pub struct Snapshot {
 }
 
 impl Snapshot {
+    pub(super) fn new(disk: &str, name: &str, size: u64, image: Rc<Image>) -> Rc<Self> {
+        let (doomed, name_changes) = Default::default();
+        Rc::new(Self { disk: disk.into(), name: name.into(), size, image, doomed, name_changes })
+    }
+
     /// Whether a look-up that began at this count of changes may rightly find nothing.
     pub(super) fn may_be_missed(&self, name_changes: u64) -> bool {
         self.doomed.get() || name_changes % 2 == 1 || self.name_changes.get() != name_changes
@@ -44,7 +49,11 @@ impl Tenant {
         let must_be_refused = disk.snapshots.len() >= limit;
         // One that is deleted still counts while a clone holds it.
         let may_be_refused = disk.snapshots.len() + disk.deleted_snapshots >= limit;
-        let is_taken = match self.commands.run(DiskCommand::CreateSnapshot { snapshot: name.clone() }).await {
+        let command = match self.stage.plan.drivers {
+            true => DiskCommand::CreateLabelledSnapshot { snapshot: name.clone(), labels: self.labels() },
+            false => DiskCommand::CreateSnapshot { snapshot: name.clone() },
+        };
+        let is_taken = match self.commands.run(command).await {
             Outcome::Done if !must_be_refused => true,
             Outcome::Unavailable => false,
             // It is superseded if a copy of it was refused before there was room.
@@ -58,14 +67,7 @@ impl Tenant {
         };
         if is_taken {
             let (size, image) = (self.disk().size, Rc::new(self.disk().history.borrow().snapshot(issued)));
-            let snapshot = Rc::new(Snapshot {
-                disk: self.name.clone(),
-                name,
-                size,
-                image,
-                doomed: Cell::new(false),
-                name_changes: Cell::new(0),
-            });
+            let snapshot = Snapshot::new(&self.name, &name, size, image);
             self.stage.snapshots.borrow_mut().push(Rc::downgrade(&snapshot));
             self.disk().snapshots.push(snapshot);
         }

@@ -1,5 +1,7 @@
 //! `disk attach`, `migrate` and `detach`, at the node that is asked, which may be any.
 
+mod follow;
+
 use std::collections::BTreeSet;
 use std::rc::Rc;
 use std::time::Duration;
@@ -64,7 +66,24 @@ impl Reservations {
         }
         check_name(name)?;
         ticket.check_is_for(name)?;
-        let (disk, deadline) = (ticket.disk.map(DiskId).ok_or(Refusal::NoSuchDisk)?, self.cx.deadline());
+        let disk = ticket.disk.map(DiskId).ok_or(Refusal::NoSuchDisk)?;
+        if matches!(command, ReservationCommand::Follow { .. }) {
+            return Box::pin(self.follow(name, disk, command, ticket, asker)).await;
+        }
+        self.change_once(name, disk, command, ticket, asker, None).await
+    }
+
+    /// With a `veto` it is refused, and so are its copies that are still on their way.
+    async fn change_once(
+        &self,
+        name: &str,
+        disk: DiskId,
+        command: ReservationCommand,
+        ticket: Ticket,
+        asker: Option<Grantee>,
+        veto: Option<Refusal>,
+    ) -> Result<Option<Grant>, Error> {
+        let deadline = self.cx.deadline();
         let needs_node_down = matches!(command, ReservationCommand::DetachIfDown { .. });
         let (machine, doubt) = match &command {
             ReservationCommand::Migrate { to, socket: Some(socket), machine: None, .. }
@@ -75,9 +94,9 @@ impl Reservations {
                     found => (found?, None),
                 }
             }
-            ReservationCommand::Attach { machine, .. } | ReservationCommand::Migrate { machine, .. } => {
-                (*machine, None)
-            }
+            ReservationCommand::Attach { machine, .. }
+            | ReservationCommand::Migrate { machine, .. }
+            | ReservationCommand::Follow { machine, .. } => (*machine, None),
             ReservationCommand::Detach { .. } | ReservationCommand::DetachIfDown { .. } => (None, None),
         };
         let safeguards = Safeguards {
@@ -88,8 +107,8 @@ impl Reservations {
         let has_doubt = doubt.is_some();
         let objection = if needs_node_down {
             self.check_is_down(change.node()).err()
-        } else if doubt.is_some() {
-            doubt
+        } else if let Some(refusal) = veto.or(doubt) {
+            Some(refusal)
         } else if let Some(refusal) =
             Box::pin(self.object_to_clients(disk, &change, safeguards, deadline)).await?
         {
@@ -213,6 +232,7 @@ impl Reservations {
             }
             ReservationCommand::Detach { node, force } => Ok(ReservationChange::Detach { node, force }),
             ReservationCommand::DetachIfDown { node } => Ok(ReservationChange::Detach { node, force: true }),
+            ReservationCommand::Follow { .. } => unreachable!("it is carried out as other commands"),
         }
     }
 
@@ -299,6 +319,7 @@ impl Reservations {
 fn check_form(command: &ReservationCommand) -> Result<(), Refusal> {
     let (node, socket, machine) = match command {
         ReservationCommand::Attach { node, socket, machine, .. }
+        | ReservationCommand::Follow { node, socket, machine, .. }
         | ReservationCommand::Migrate { to: node, socket, machine, .. } => (node, socket.as_ref(), *machine),
         ReservationCommand::Detach { node, .. } | ReservationCommand::DetachIfDown { node } => {
             (node, None, None)

@@ -1,0 +1,102 @@
+//! What a shard knows of its disks' snapshots: which disks are deleted but for those, and where a label may be found.
+//!
+//! Labels are in each disk's own log, so they come and go with their snapshots. The shard has only their hashes, which
+//! arrive with the disk's listing. Those may send a search to a disk in vain, and never keep it from one.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use kelpie_node_api::Labels;
+use kelpie_types::{DiskId, codec};
+use serde::{Deserialize, Serialize};
+use xxhash_rust::xxh3::xxh3_64;
+
+use super::{Entry, Phase, Shard};
+
+/// So many fit in a query, beside a listing.
+const TERMS_MAX: usize = 256;
+/// It leaves room in a name for [`Shard::made_up_name`]'s numbers.
+const STEM_LENGTH_MAX: usize = 90;
+
+/// The hash of a label's key, or of its key and value.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) struct Term(u32);
+
+impl Term {
+    pub fn new(key: &str, value: Option<&str>) -> Self {
+        Self(xxh3_64(&codec::encode(&(key, value))) as u32)
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+enum Terms {
+    Only(BTreeSet<Term>),
+    /// They were too many to keep, so every search asks the disk.
+    Any,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SnapshotDigest {
+    /// The disk has been deleted, and some of its snapshots haven't.
+    are_all_that_is_left: bool,
+    terms: Terms,
+}
+
+impl SnapshotDigest {
+    /// All that format 11 has.
+    pub(crate) const NONE: Self = Self { are_all_that_is_left: false, terms: Terms::Only(BTreeSet::new()) };
+
+    pub fn new<'a>(are_all_that_is_left: bool, labels: impl Iterator<Item = &'a Labels>) -> Self {
+        let terms =
+            labels.flatten().flat_map(|(key, value)| [Term::new(key, None), Term::new(key, Some(value))]);
+        let terms = BTreeSet::from_iter(terms);
+        Self {
+            are_all_that_is_left,
+            terms: if terms.len() <= TERMS_MAX { Terms::Only(terms) } else { Terms::Any },
+        }
+    }
+
+    fn may_have(&self, wanted: &[Term]) -> bool {
+        match &self.terms {
+            Terms::Only(terms) => wanted.iter().all(|term| terms.contains(term)),
+            Terms::Any => true,
+        }
+    }
+}
+
+/// Of the listed disks that have any but [`SnapshotDigest::NONE`].
+pub(super) type Digests = BTreeMap<DiskId, SnapshotDigest>;
+
+impl Shard {
+    pub(super) fn has_only_snapshots(&self, disk: DiskId) -> bool {
+        self.digests.get(&disk).is_some_and(|digest| digest.are_all_that_is_left)
+    }
+
+    /// `room` is how large all the digests may be. A listing can't be refused, so past that it only gets vaguer.
+    pub(super) fn note_snapshots(&mut self, disk: DiskId, digest: &SnapshotDigest, room: u64) {
+        let had_only_snapshots = self.has_only_snapshots(disk);
+        self.digests.remove(&disk);
+        if self.phase(disk) != Some(Phase::Listed) || *digest == SnapshotDigest::NONE {
+            return;
+        }
+        let fits = (codec::size(&self.digests) + codec::size(digest)) as u64 <= room;
+        let terms = if fits { digest.terms.clone() } else { Terms::Any };
+        self.digests.insert(disk, SnapshotDigest { terms, ..*digest });
+        if digest.are_all_that_is_left && !had_only_snapshots {
+            // It begins as it did, so that the same tokens reach it.
+            let stem: String = self.entries[&disk].draft.name.chars().take(STEM_LENGTH_MAX).collect();
+            self.give_made_up_name(disk, &format!("{stem}.deleted"));
+        }
+    }
+
+    /// The listed disks that may have a snapshot with all of these.
+    pub(super) fn may_have_snapshots(&self, terms: &[Term], only: Option<DiskId>) -> Vec<(String, DiskId)> {
+        let may_have_them = |&(disk, entry): &(&DiskId, &Entry)| {
+            let digest = self.digests.get(disk).unwrap_or(const { &SnapshotDigest::NONE });
+            only.is_none_or(|it| it == *disk) && (entry.unconfirmed_since.is_some() || digest.may_have(terms))
+        };
+        self.listed_entries()
+            .filter(may_have_them)
+            .map(|(&disk, entry)| (entry.draft.name.clone(), disk))
+            .collect()
+    }
+}
