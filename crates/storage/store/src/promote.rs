@@ -2,12 +2,12 @@
 
 use std::collections::BTreeMap;
 
-use kelpie_types::{Block, BlockData, Change, Content, ObjectId, Origin, Set, readdress};
+use kelpie_types::{BLOCKS_PER_OBJECT, Block, BlockData, Change, Content, ObjectId, Origin, Set, readdress};
 
 use crate::batch::{Batch, Plan, United};
 use crate::entry::{Entry, Kind};
 use crate::map::{self, Map};
-use crate::pages::Via;
+use crate::pages::{Run, Via};
 use crate::place::would_fragment;
 use crate::record::Record;
 use crate::root;
@@ -46,7 +46,9 @@ fn fragmenting_origins(map: &Map, blocks: &[Block]) -> Set<Origin> {
     for run in blocks.chunk_by(|a, b| b.index <= a.index + 1) {
         if run.iter().any(|block| origin_of(block).is_some()) {
             let is_harmful = would_fragment(map, run[0].index..run[run.len() - 1].index + 1);
-            if is_harmful { &mut origins } else { &mut others }.extend(run.iter().filter_map(origin_of));
+            let writes = run.chunk_by(|one, next| origin_of(one) == origin_of(next));
+            if is_harmful { &mut origins } else { &mut others }
+                .extend(writes.filter_map(|write| origin_of(&write[0])));
         }
     }
     origins.retain(|origin| !others.contains(origin));
@@ -54,14 +56,32 @@ fn fragmenting_origins(map: &Map, blocks: &[Block]) -> Set<Origin> {
 }
 
 impl Sources {
-    /// Where the staged bytes of a block of `object` are, if they are the very bytes meant.
+    /// Where the staged bytes of a block of `object` are. [`Batch::find_sources`] has checked that they are those meant.
     pub fn entry(&self, object: ObjectId, index: u16, content: &Content) -> Option<Entry> {
-        let &Content::Staged { origin, checksum } = content else { return None };
-        let source = origin.beside(object);
-        let entry = self.0.get(&source)?.find((index, origin.birth))?;
-        let is_meant =
-            entry.kind == Kind::Data && readdress(entry.checksum, index, source, object) == checksum;
-        is_meant.then_some(*entry)
+        let &Content::Staged { origin, .. } = content else { return None };
+        self.0.get(&origin.beside(object))?.find((index, origin.birth)).copied()
+    }
+
+    /// Whether it has the very bytes meant by each reference in `changes`, and none is to go to two places.
+    fn can_supply(&self, changes: &[Change]) -> bool {
+        let mut claims: BTreeMap<ObjectId, (ObjectId, [bool; BLOCKS_PER_OBJECT])> = BTreeMap::new();
+        changes.iter().all(|Change { object, blocks, .. }| {
+            blocks.chunk_by(|one, next| origin_of(one) == origin_of(next)).all(|run| {
+                let Some(origin) = origin_of(&run[0]) else { return true };
+                let source = origin.beside(*object);
+                let Some(map) = self.0.get(&source) else { return false };
+                let (target, is_claimed) = claims.entry(source).or_insert((*object, [false; _]));
+                let claim = |&Block { index, ref content, .. }: &Block| {
+                    let is_meant = |entry: &Entry| {
+                        let checksum = readdress(entry.checksum, index, source, *object);
+                        entry.kind == Kind::Data && *content == Content::Staged { origin, checksum }
+                    };
+                    map.find((index, origin.birth)).is_some_and(is_meant)
+                        && !std::mem::replace(&mut is_claimed[usize::from(index)], true)
+                };
+                target == object && run.iter().all(claim)
+            })
+        })
     }
 }
 
@@ -87,17 +107,9 @@ impl Batch<'_> {
                         .map(|map| (source, map)),
                 );
             }
-            let (mut claimed, mut targets) = (Set::default(), BTreeMap::new());
-            for change in merge.changes.iter().filter(|_| !named.is_empty()) {
-                let mut staged =
-                    change.blocks.iter().filter(|block| matches!(block.content, Content::Staged { .. }));
-                found &= staged.all(|block| {
-                    let source = origin_of(block).map(|origin| origin.beside(change.object));
-                    let has_one_target = *targets.entry(source).or_insert(change.object) == change.object;
-                    let entry = own.entry(change.object, block.index, &block.content);
-                    has_one_target && entry.is_some_and(|entry| claimed.insert(entry.page))
-                });
-                self.breath.spend(100 * change.blocks.len()).await;
+            if !named.is_empty() {
+                found &= own.can_supply(&merge.changes);
+                self.breath.spend(merge.changes.iter().map(|change| 50 * change.blocks.len()).sum()).await;
             }
             if found {
                 sources.0.append(&mut own.0);
@@ -160,16 +172,22 @@ impl Batch<'_> {
 
     /// Empties, in the same commit, each source that has given up pages. It then covers nothing.
     pub async fn empty_sources(&mut self, sources: Sources, plans: &[Plan]) {
-        let (shared, mut moved) = (self.shared, Set::default());
+        let (shared, mut moved) = (self.shared, Vec::new());
         for edits in plans.iter().map(|plan| &plan.difference.edits).filter(|_| !sources.0.is_empty()) {
-            moved.extend(edits.iter().filter(|edit| edit.kind == Kind::Data).map(|edit| edit.page));
-            self.breath.spend(30 * edits.len()).await;
+            for edit in edits.iter().filter(|edit| edit.kind == Kind::Data) {
+                Run { start: edit.page, length: 1 }.append_to(&mut moved);
+            }
+            self.breath.spend(10 * edits.len()).await;
         }
+        moved.sort_unstable();
+        let is_moved = |page: u64| {
+            moved.get(moved.partition_point(|run| run.end() <= page)).is_some_and(|run| run.start <= page)
+        };
         for (object, map) in sources.0 {
             let pages = || map.entries().filter(|entry| entry.kind.has_page()).map(|entry| entry.page);
-            if pages().any(|page| moved.contains(&page)) {
+            if pages().any(is_moved) {
                 assert!(!self.emptied.contains(&object), "{object} has to outlast the overwrites");
-                pages().filter(|page| !moved.contains(page)).for_each(|page| self.free(page));
+                pages().filter(|&page| !is_moved(page)).for_each(|page| self.free(page));
                 self.free_leaves(shared.index.borrow().root(object).expect("only the writer drops rows"));
                 Record::State { info: CopyInfo::empty(object), root: root::EMPTY }
                     .append_to(&mut self.records);

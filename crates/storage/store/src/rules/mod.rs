@@ -74,6 +74,17 @@ pub fn merge(
         let lowest_floor = group.iter().map(|block| block.floor).min().expect("no group is empty");
         let before = map.versions(group[0].index);
         let before = &before[before.partition_point(|old| old.position <= lowest_floor)..];
+        // Nearly always one block replaces one or none, and nothing needs sorting or comparing.
+        if let ([block], [] | [_]) = (group, before)
+            && before.iter().all(|old| old.position < block.position)
+        {
+            let mut entry = entry_for(block, 0, &staged);
+            entry.floor = before.iter().fold(entry.floor, |floor, old| floor.min(old.floor));
+            note_arrival(&mut entry, group, arrivals);
+            difference.outdated.extend_from_slice(before);
+            difference.edits.push(entry);
+            continue;
+        }
         versions.clear();
         versions.extend_from_slice(before);
         for block in group.iter().filter(|block| revive && matches!(block.content, Content::Data(_))) {
@@ -85,15 +96,20 @@ pub fn merge(
         }
         versions.extend(group.iter().zip(0..).map(|(block, nth)| entry_for(block, nth, &staged)));
         drop_replaced(&mut versions);
-        for entry in versions.iter_mut().filter(|entry| entry.page & INCOMING != 0) {
-            if let Content::Data(data) = &group[(entry.page & !INCOMING) as usize].content {
-                entry.page = INCOMING | arrivals.len() as u64;
-                arrivals.push(data.bytes.clone());
-            }
-        }
+        versions.iter_mut().for_each(|entry| note_arrival(entry, group, arrivals));
         difference.add(before, &versions);
     }
     difference
+}
+
+/// Has an entry that brings the bytes of one of `group` name their place in `arrivals`.
+fn note_arrival(entry: &mut Entry, group: &[Block], arrivals: &mut Vec<Bytes>) {
+    if entry.page & INCOMING != 0
+        && let Content::Data(data) = &group[(entry.page & !INCOMING) as usize].content
+    {
+        entry.page = INCOMING | arrivals.len() as u64;
+        arrivals.push(data.bytes.clone());
+    }
 }
 
 /// The entry for the `nth` of the blocks that have come for one index.
