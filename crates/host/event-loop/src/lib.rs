@@ -1,13 +1,15 @@
 //! How the tasks that face the kernel share a node's thread: giving way when there is more to do,
 //! staying awake when there soon will be, timing requests that had to wait for their turn, sharing out memory and descriptors, and
-//! leaving to another thread whatever a VM could make slow to close.
+//! leaving to other threads the bulk that it has no time for, and whatever a VM could make slow to close.
 //!
 //! This needs tokio and the real clock, so it is for `os` and the front ends, never for protocol code.
 
 mod budget;
 mod closer;
 mod descriptors;
+pub mod offload;
 mod outage;
+pub mod thread_pool;
 mod unix;
 mod vigil;
 mod wait_clock;

@@ -10,6 +10,7 @@
 mod backlog;
 mod block_status;
 mod bypass;
+mod courier;
 mod handoff;
 mod handshake;
 mod inbox;

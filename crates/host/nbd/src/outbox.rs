@@ -9,8 +9,8 @@ use std::pin::Pin;
 use std::rc::Rc;
 use std::task::{Context, Poll, ready};
 
-use bytes::{Buf, Bytes};
-use kelpie_event_loop::{Account, yield_turn};
+use bytes::{Buf, Bytes, BytesMut};
+use kelpie_event_loop::{Account, offload, yield_turn};
 use kelpie_nbd_wire::transmission::{
     CHUNK_BLOCK_STATUS, CHUNK_DATA, CHUNK_ERROR, CHUNK_MAGIC, CHUNK_NONE, Command, Request,
     SIMPLE_REPLY_MAGIC, SimpleReply,
@@ -19,6 +19,7 @@ use kelpie_node_api::IoError;
 use tokio::io::AsyncWrite;
 
 use crate::Hangup;
+use crate::courier::Courier;
 use crate::piece::{Finished, OVERHEAD, Piece};
 use crate::request::{Agreement, Failure};
 
@@ -28,6 +29,10 @@ const HEAD_SIZE_MAX: usize = 28;
 const SLICES_MAX: usize = 1024;
 /// A client that reads as fast as we write has to let the thread's other work in.
 const BYTES_PER_TURN: usize = 1 << 20;
+/// What another thread is given to send at once.
+const BYTES_PER_ERRAND_MAX: usize = 2 << 20;
+/// Less goes out in a few packets, and costs no more to send than a thread does to wake.
+const BYTES_PER_ERRAND_MIN: usize = 512 << 10;
 /// One burst shouldn't make a connection costly for as long as it lives.
 const IDLE_PARTS_MAX: usize = 128;
 /// A part this long that shares its buffer with nothing is a holder's whole reply, and keeps little more alive.
@@ -80,14 +85,17 @@ pub struct Outbox {
     early_bytes: usize,
     /// How many bytes the witness's challenges still need to be sent. Any will do.
     challenge_bytes: usize,
-    /// The last write has to be repeated, and under TLS with no fewer bytes.
+    /// The last write has to be repeated, and under TLS with no fewer bytes. Or else the courier is making one.
     is_blocked: bool,
+    courier: Option<Courier>,
+    /// The courier's last write filled the socket. Only a write of its own has the event loop wait for room.
+    must_write_itself: bool,
     /// [`kelpie_node_api::Volume::relay_writes`]. A relay gets it after the reply to each change that succeeds.
     pub relay_writes: u64,
 }
 
 impl Outbox {
-    pub fn new(agreement: Agreement) -> Self {
+    pub fn new(agreement: Agreement, courier: Option<Courier>) -> Self {
         Self {
             agreement,
             parts: VecDeque::new(),
@@ -97,12 +105,15 @@ impl Outbox {
             early_bytes: 0,
             challenge_bytes: 0,
             is_blocked: false,
+            courier,
+            must_write_itself: false,
             relay_writes: 0,
         }
     }
 
+    /// At least those that the client may have. The witness takes any later one for news.
     pub fn bytes_sent(&self) -> u64 {
-        self.bytes_sent
+        self.bytes_sent + self.courier.as_ref().map_or(0, Courier::bytes_under_way) as u64
     }
 
     pub fn answers(&self) -> u64 {
@@ -299,9 +310,22 @@ impl Outbox {
         stream: &mut (impl AsyncWrite + Unpin),
         account: &mut Account,
     ) -> Poll<Result<(), Hangup>> {
+        ready!(self.poll_courier(cx, account))?;
         self.advance(0, account);
         let mut sent = 0;
         while !self.parts.is_empty() {
+            if self.is_for_courier() {
+                // This sends nothing, but only if the socket has room.
+                self.is_blocked = true;
+                if Pin::new(&mut *stream).poll_write(cx, &[])?.is_pending() {
+                    self.detach();
+                    return Poll::Pending;
+                }
+                self.send_by_courier();
+                ready!(self.poll_courier(cx, account))?;
+                continue;
+            }
+            self.must_write_itself = false;
             if sent >= BYTES_PER_TURN {
                 yield_turn(cx);
                 return Poll::Pending;
@@ -319,6 +343,48 @@ impl Outbox {
         }
         self.parts.shrink_to(IDLE_PARTS_MAX);
         Pin::new(stream).poll_flush(cx).map_err(Hangup::from)
+    }
+
+    fn is_for_courier(&self) -> bool {
+        let unsent = self.parts.iter().map(Part::length).sum();
+        self.courier.is_some()
+            && !self.must_write_itself
+            && offload::should_send(unsent)
+            && unsent >= BYTES_PER_ERRAND_MIN
+    }
+
+    fn send_by_courier(&mut self) {
+        let (mut parts, mut bytes) = (Vec::with_capacity(self.parts.len().min(SLICES_MAX)), 0);
+        // Heads are copied into one buffer, since an allocation for each would cost as much as sending it.
+        let mut heads = BytesMut::with_capacity(HEAD_SIZE_MAX * parts.capacity());
+        for part in self.parts.iter().filter(|part| part.length() > 0).take(SLICES_MAX) {
+            parts.push(match part {
+                Part::Data(data) => data.clone(),
+                _ => {
+                    heads.extend_from_slice(part.front());
+                    heads.split().freeze()
+                }
+            });
+            bytes += part.length();
+            // Of padding, that was only the front.
+            if bytes >= BYTES_PER_ERRAND_MAX || matches!(part, Part::Padding(_)) {
+                break;
+            }
+        }
+        self.courier.as_mut().expect("it has been chosen").send(parts);
+    }
+
+    /// Ready once no other thread is writing.
+    fn poll_courier(&mut self, cx: &mut Context<'_>, account: &mut Account) -> Poll<Result<(), Hangup>> {
+        if let Some(courier) = &mut self.courier
+            && let Some(delivery) = ready!(courier.poll(cx))?
+        {
+            (self.is_blocked, self.must_write_itself) = (false, delivery.has_filled_socket);
+            if delivery.bytes > 0 {
+                self.note_sent(delivery.bytes, account)?;
+            }
+        }
+        Poll::Ready(Ok(()))
     }
 
     /// For when what is queued has to wait.

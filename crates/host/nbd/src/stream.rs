@@ -16,6 +16,11 @@ pub trait Stream: AsyncRead + AsyncWrite + Unpin + Send + 'static {
     fn register_here(&mut self) -> io::Result<()> {
         Ok(())
     }
+
+    /// The socket to which it writes at once, and unchanged, whatever it is given. Another thread can then do that.
+    fn plain_socket(&self) -> Option<RawFd> {
+        None
+    }
 }
 
 impl Stream for DuplexStream {}
@@ -25,6 +30,10 @@ impl<R: AsyncRead + Unpin + Send + 'static, W: AsyncWrite + Unpin + Send + 'stat
 impl Stream for GuardedStream {
     fn register_here(&mut self) -> io::Result<()> {
         Self::register_here(self)
+    }
+
+    fn plain_socket(&self) -> Option<RawFd> {
+        Some(self.as_raw_fd())
     }
 }
 
@@ -53,6 +62,10 @@ impl Stream for Tcp {
     fn register_here(&mut self) -> io::Result<()> {
         self.0 = Some(TcpStream::from_std(self.0.take().expect(LOST).into_std()?)?);
         Ok(())
+    }
+
+    fn plain_socket(&self) -> Option<RawFd> {
+        Some(self.as_raw_fd())
     }
 }
 

@@ -16,6 +16,7 @@ use tokio::time::{Sleep, sleep};
 use crate::Hangup;
 use crate::backlog::{Backlog, Situation};
 use crate::bypass::Bypass;
+use crate::courier::Courier;
 use crate::inbox::Inbox;
 use crate::intake::{Intake, Load, Next};
 use crate::long_read::ReadSpools;
@@ -25,6 +26,7 @@ use crate::read_ahead::{ReadAhead, STUCK_AFTER};
 use crate::request::{Agreement, Failure};
 use crate::socket::Socket;
 use crate::spool::Spool;
+use crate::stream::Stream;
 use crate::window::Counts;
 use crate::witness::{Payload, Witness};
 
@@ -44,7 +46,7 @@ const SIZE_POLL_INTERVAL: Duration = Duration::from_secs(1);
 pub type Dismissal = oneshot::Receiver<()>;
 
 pub async fn transmit(
-    stream: &mut (impl AsyncRead + AsyncWrite + Unpin),
+    stream: &mut impl Stream,
     volume: impl Volume,
     agreement: Agreement,
     (inbox, account, spool, read_spools): (Inbox, Account, Spool, ReadSpools),
@@ -62,6 +64,7 @@ pub async fn transmit(
         spooled: None.into(),
         cohort: Default::default(),
     };
+    let outbox = Outbox::new(agreement, stream.plain_socket().map(Courier::new));
     let mut connection = Connection {
         input: ReadAhead::new(stream, account.sibling(), spool),
         backlog: Backlog::new(agreement.structured),
@@ -74,7 +77,7 @@ pub async fn transmit(
         workshop: &workshop,
         intake: Intake::new(inbox, agreement),
         running: FuturesUnordered::new(),
-        outbox: Outbox::new(agreement),
+        outbox,
         answers: 0,
         account,
         socket,

@@ -173,3 +173,27 @@ impl Runtime for Host {
         std::process::exit(HALT_STATUS);
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_long_work_leaves_a_thread_and_only_until_it_sleeps() {
+        crate::run(async |rt| {
+            rt.sleep(Duration::from_millis(1)).await;
+            // The event loop takes this for work.
+            std::thread::sleep(Duration::from_millis(1));
+            assert!(offload::should_send(64 << 10) && !offload::should_send((64 << 10) - 1));
+            let before = std::time::Instant::now();
+            // A timer may be due before a starved thread gets to sleep.
+            for _ in 0..1000 {
+                rt.sleep(Duration::from_millis(5)).await;
+                if offload::awake_since() > before {
+                    return;
+                }
+            }
+            panic!("the event loop doesn't tell of its sleeps");
+        });
+    }
+}

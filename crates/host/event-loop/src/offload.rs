@@ -10,7 +10,6 @@ use std::time::{Duration, Instant};
 
 use kelpie_env::Class;
 
-use crate::runtime::cores;
 use crate::thread_pool::{Outcome, ThreadPool};
 
 /// A shorter wait for events found some ready, and didn't sleep.
@@ -24,7 +23,8 @@ const CLASSES: usize = Class::Background as usize + 1;
 
 /// Guests have most of a host's cores. Each class has threads of its own, so that none queues behind another.
 static POOL: LazyLock<ThreadPool<Class>> = LazyLock::new(|| {
-    let threads = (cores() / 2).clamp(1, THREADS_PER_CLASS_MAX);
+    let cores = std::thread::available_parallelism().map_or(1, usize::from);
+    let threads = (cores / 2).clamp(1, THREADS_PER_CLASS_MAX);
     ThreadPool::new("kelpie-offload", CLASSES * threads, threads)
 });
 
@@ -59,33 +59,15 @@ pub fn should_copy(bytes: usize) -> bool {
 }
 
 fn is_saturated() -> bool {
-    AWAKE_SINCE.get().elapsed() >= SATURATED_AFTER
+    awake_since().elapsed() >= SATURATED_AFTER
+}
+
+/// When this thread last slept.
+pub fn awake_since() -> Instant {
+    AWAKE_SINCE.get()
 }
 
 /// Queues `work` now, which must never block. It runs whether or not the future is kept.
 pub fn run<T: Send + 'static>(class: Class, work: impl FnOnce() -> T + Send + 'static) -> Outcome<T> {
     POOL.run(class, work)
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn only_long_work_leaves_a_thread_and_only_until_it_sleeps() {
-        crate::run(async |rt| {
-            rt.sleep(Duration::from_millis(1)).await;
-            AWAKE_SINCE.set(Instant::now() - SATURATED_AFTER);
-            assert!(should_send(SEND_SIZE_MIN) && !should_send(SEND_SIZE_MIN - 1));
-            let before = Instant::now();
-            // A timer may be due before a starved thread gets to sleep.
-            for _ in 0..1000 {
-                rt.sleep(Duration::from_millis(5)).await;
-                if AWAKE_SINCE.get() > before {
-                    return;
-                }
-            }
-            panic!("the event loop doesn't tell of its sleeps");
-        });
-    }
 }
