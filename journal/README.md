@@ -74,6 +74,7 @@ Each has the problem, the options and their figures, what was chosen, and what w
 | [part-tokens](part-tokens.md) | a token for each part, and migrations that go one way |
 | [disk-urls](disk-urls.md) | no name that can be used again |
 | [relay](relay.md) | vhost-user from a process that never hangs up |
+| [block-devices](block-devices.md) | the kernel's NBD, a service off the data path, and what the driver's source ruled out |
 | [declared-machines](declared-machines.md) | `--machine`, where it is kept, and keying a stamp to its socket |
 | [vm-sockets](vm-sockets.md) | a socket for each VM, and who may come back through it |
 | [arrivals-and-restores](arrivals-and-restores.md) | knowing what a migrating or restored domain had |

@@ -750,5 +750,6 @@ Each bug that isn't fixed is among the [known issues](../../README.md#known-issu
 | [3240](3240-advice-takes-two-removals.md) | after a power cut, the status names only one of two hosts that must be removed | **open** |
 | [3260](3260-no-removal-advised-under-the-rule-of-a-tenth.md) | after a power cut, the status advises no removal of a dead host that wasn't a voter | fixed |
 | [3270](3270-a-lost-call-fills-the-relay.md) | a lost call fills the only relay between two voters, and `confirm-voter` fails | fixed |
+| [3420](3420-node-dies-as-its-device-grows.md) | a node that dies just as its device grows gives that device errors | **open** |
 
 <!-- End of the list. -->

@@ -17,6 +17,8 @@ pub enum Feature {
     Machines,
     /// The calls that carry a staged write or a long read in one buffer.
     BlockRuns,
+    /// The call that maps a disk as a block device, and the role of a token that may ask for that.
+    Devices,
     /// Retiring a secret together with every token and URL, and the URLs that say under which secret they were made.
     LeakedSecrets,
     /// Asking the voters before a token is used, and suspending tokens.
@@ -32,10 +34,10 @@ impl Feature {
     pub const fn format(self) -> u32 {
         match self {
             Self::RuleOfATenth => 12,
-            Self::Machines => 12,
             Self::BlockRuns => 12,
             Self::StampedSegments => 12,
             Self::Provisioning => 12,
+            Self::Machines | Self::Devices => 12,
             Self::LeakedSecrets | Self::FreshTokens => 12,
         }
     }

@@ -25,6 +25,8 @@ pub enum TokenRole {
     SuspendedVmHost,
     SuspendedDiskManager,
     SuspendedAdministrator,
+    Mapper,
+    SuspendedMapper,
 }
 
 impl TokenRole {
@@ -34,6 +36,7 @@ impl TokenRole {
             Self::Viewer | Self::SuspendedViewer => (Self::Viewer, Self::SuspendedViewer),
             Self::VmHost | Self::SuspendedVmHost => (Self::VmHost, Self::SuspendedVmHost),
             Self::DiskManager | Self::SuspendedDiskManager => (Self::DiskManager, Self::SuspendedDiskManager),
+            Self::Mapper | Self::SuspendedMapper => (Self::Mapper, Self::SuspendedMapper),
             Self::Administrator | Self::SuspendedAdministrator => {
                 (Self::Administrator, Self::SuspendedAdministrator)
             }

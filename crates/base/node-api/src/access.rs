@@ -14,6 +14,8 @@ pub enum Role {
     /// Does anything to disks, and nothing to the cluster.
     DiskManager,
     Administrator,
+    /// Sees what a viewer does, and maps disks as block devices, which hands their bytes to a host's kernel.
+    Mapper,
 }
 
 /// All that may be shown of a token.
@@ -21,7 +23,7 @@ pub enum Role {
 pub struct TokenInfo {
     pub name: String,
     pub role: Role,
-    /// A VM host's own node.
+    /// A VM host's own node, or the only one at which a mapper maps.
     pub node: Option<String>,
     /// It reaches only the disks whose names begin with this.
     pub prefix: Option<String>,

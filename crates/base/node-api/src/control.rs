@@ -338,6 +338,8 @@ pub enum Refusal {
     TooManySnapshotLabels { limit: u64 },
     #[error("no such search can be made: {why}")]
     BadSearch { why: String },
+    #[error("nothing was done to the device at node {node}: {why}")]
+    Device { node: String, why: String },
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema, thiserror::Error)]
@@ -429,6 +431,13 @@ pub trait Control: 'static {
         ticket: Ticket,
         asker: Option<Grantee>,
     ) -> Result<Option<Grant>, Error>;
+    /// Gives the device, unless the command unmaps it.
+    async fn change_device(
+        &self,
+        disk: &str,
+        command: crate::DeviceCommand,
+        ticket: Ticket,
+    ) -> Result<Option<crate::MappedDevice>, Error>;
     /// Whether this host's libvirt is receiving that domain now.
     fn is_receiving(&self, arrival: &crate::Arrival) -> bool;
     /// Gives this node what a migrating domain has at its source, if that agrees. It must all be within the asker's prefix.

@@ -9,6 +9,7 @@ mod advice;
 mod arrival;
 mod capacity;
 mod control;
+mod devices;
 mod diff;
 mod drives;
 mod history;
@@ -29,6 +30,10 @@ pub use advice::Advice;
 pub use arrival::{Arrival, ArrivingDisk, LeavingDisk};
 pub use capacity::Capacity;
 pub use control::{CheckOptions, ClusterCommand, Control, DiskCommand, Error, Limits, Refusal, Ticket};
+pub use devices::{
+    DEVICES_MAX, DeviceAnswer, DeviceCommand, DeviceFailure, DeviceOrder, DeviceOutcome, HostDevice,
+    MappedDevice, device_owner, is_device_owner,
+};
 pub use diff::{ChangedRange, DiffPage};
 pub use drives::{DriveAction, DriveCommand, DriveState, DriveStatus, NodeDrives};
 pub use history::{Event, EventKind, Events, TrafficSample};

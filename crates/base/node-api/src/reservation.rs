@@ -327,6 +327,10 @@ pub trait Listeners: 'static {
     fn leaving(&self, _domain: String, _run: Option<String>) -> Leaving<'_> {
         Box::pin(std::future::ready(Err("it has no libvirt".into())))
     }
+    /// Passes an order on to the host's device service.
+    fn order_device(&self, _order: crate::DeviceOrder) -> crate::DeviceAnswer<'_> {
+        Box::pin(std::future::ready(Err(crate::DeviceFailure::Refused("it has no device service".into()))))
+    }
     /// Stops accepting there, if that is for `export`. Connections that are open stay so, and their volumes give
     /// only errors.
     fn close(&self, socket: &GuestSocket, export: &str);

@@ -78,6 +78,7 @@ pub enum Kind {
     MakeUrlForToken = 202,
     ChangeSnapshotSockets = 110,
     DeclareMachine = 111,
+    OrderDevice = 187,
 
     Report = 60,
     ReportOnLiving = 242,

@@ -67,6 +67,16 @@ impl Control for Node {
         self.parts.reservations.change(name, command, ticket, asker).await
     }
 
+    async fn change_device(
+        &self,
+        name: &str,
+        command: kelpie_node_api::DeviceCommand,
+        ticket: Ticket,
+    ) -> Result<Option<kelpie_node_api::MappedDevice>, Error> {
+        let ticket = ticket.bound_to(&(name, "device", &command));
+        self.parts.devices.change(name, command, ticket).await
+    }
+
     fn is_receiving(&self, arrival: &kelpie_node_api::Arrival) -> bool {
         self.parts.arrivals.is_receiving(arrival)
     }

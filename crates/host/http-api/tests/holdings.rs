@@ -40,6 +40,7 @@ const SOCKET_CONNECTION: Held = (BOUNDS, "NBD connections to a VM's own socket")
 const REQUEST: Held = (BOUNDS, "NBD requests and replies in memory");
 const CACHE: Held = (BOUNDS, "Writes not yet written back");
 
+const DEVICE: Held = ("docs/devices.md", "A host has at most 1,024 devices");
 const SPACE: Held = ("docs/security.md", "There are no quotas of space");
 
 /// Every call holds these while it runs.
@@ -68,6 +69,7 @@ const BESIDES: &[(&str, &[Held])] = &[
     ("GET /v1/traffic", &[]),
     ("POST /v1/disks/{name}/check", &[]),
     ("POST /v1/disks/{name}/commands", &[COMMAND_RECORD]),
+    ("POST /v1/disks/{name}/device", &[DEVICE, ATTACHMENT_RECORD, REQUEST, CACHE, SPACE]),
     ("POST /v1/disks/{name}/reservation", &[]),
     ("POST /v1/disks/{name}/ticket", &[]),
     ("POST /v1/disks/{name}/url", &[URL, NBD_CONNECTION, ATTACHMENT_RECORD, REQUEST, CACHE, SPACE]),
@@ -96,17 +98,18 @@ const BESIDES: &[(&str, &[Held])] = &[
 fn what_tenants_may_ask() -> BTreeSet<String> {
     let (_node, _server, address) = Pretend::serve("127.0.0.1:0", b"secret");
     let operator = Caller::new(&address, b"secret");
-    // No tenant may do more than this.
-    let reply =
-        operator.call("POST", "/v1/tokens", &json!({"name": "a", "role": "disk-manager"}).to_string()).1;
-    let manager =
-        operator.with_token(serde_json::from_str::<Value>(&reply).unwrap()["token"].as_str().unwrap());
+    // No tenant may do more than these.
+    let widest = ["disk-manager", "mapper"].map(|role| {
+        let reply = operator.call("POST", "/v1/tokens", &json!({"name": role, "role": role}).to_string()).1;
+        operator.with_token(serde_json::from_str::<Value>(&reply).unwrap()["token"].as_str().unwrap())
+    });
     let description: Value = serde_json::from_str(&kelpie_http_api::openapi()).unwrap();
     let mut all = BTreeSet::new();
     for (path, item) in description["paths"].as_object().unwrap() {
         let methods = item.as_object().unwrap().keys().map(|method| method.to_uppercase());
-        let allowed =
-            methods.filter(|method| manager.call(method, &path.replace(['{', '}'], ""), "").0 != 403);
+        let allowed = methods.filter(|method| {
+            widest.iter().any(|it| it.call(method, &path.replace(['{', '}'], ""), "").0 != 403)
+        });
         all.extend(allowed.map(|method| format!("{method} {path}")));
     }
     for kind in ["DiskCommand", "ReservationCommand"] {

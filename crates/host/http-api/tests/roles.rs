@@ -31,13 +31,13 @@ fn command(operator: &Caller, caller: &Caller, disk: &str, path: &str, command: 
 #[test]
 fn the_documented_table_is_what_each_role_gets_from_each_call() {
     let (_node, _server, operator) = start();
-    let roles = ["viewer", "vm-host", "disk-manager", "administrator"];
+    let roles = ["viewer", "mapper", "vm-host", "disk-manager", "administrator"];
     let mut callers = vec![operator.with_token("none")];
     callers.extend(roles.map(|role| issue(&operator, json!({"name": role, "role": role}))));
     callers.push(issue(&operator, json!({"name": "other", "role": "disk-manager", "prefix": "other"})));
 
     let mut table =
-        format!("| Call | No token | {} | Another prefix |\n|---|{}\n", roles.join(" | "), ":-:|".repeat(6));
+        format!("| Call | No token | {} | Another prefix |\n|---|{}\n", roles.join(" | "), ":-:|".repeat(7));
     let description: Value = serde_json::from_str(&kelpie_http_api::openapi()).unwrap();
     for (path, item) in description["paths"].as_object().unwrap() {
         for method in item.as_object().unwrap().keys().map(|method| method.to_uppercase()) {

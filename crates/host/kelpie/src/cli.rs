@@ -41,6 +41,8 @@ pub enum Command {
     Certificate,
     /// Run one node, in the foreground
     Node(Box<node::Flags>),
+    /// Run the privileged service that makes the block devices of `disk map`, in the foreground
+    DeviceService(node::DeviceService),
     #[command(flatten)]
     Manage(manage::Command),
     /// Reserve and grow the disks of libvirt's domains

@@ -59,6 +59,7 @@ async fn run(rt: kelpie_env::Rt, Cli { target, output, command }: Cli) -> Result
         Command::DashboardKey => secret::print_dashboard_key(&target.first_client().await?).await,
         Command::Certificate => output::write(target.key()?.certificate()),
         Command::Node(flags) => node::run(rt, flags.settle(target)?).await,
+        Command::DeviceService(service) => service.run(),
         Command::Manage(command) => command.run(&target, output).await,
         Command::Libvirt(command) => command.run(&target, output).await,
         Command::Backup(command) => Box::pin(command.run(&target, output)).await,

@@ -68,6 +68,15 @@ impl Control for Pretend {
         Err(Refusal::NoSuchNode.into())
     }
 
+    async fn change_device(
+        &self,
+        _: &str,
+        _: kelpie_node_api::DeviceCommand,
+        _: Ticket,
+    ) -> Result<Option<kelpie_node_api::MappedDevice>, Error> {
+        Err(Refusal::NoSuchNode.into())
+    }
+
     fn is_receiving(&self, _: &kelpie_node_api::Arrival) -> bool {
         true
     }

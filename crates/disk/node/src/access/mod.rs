@@ -1,6 +1,7 @@
 //! Who may open a disk at this node, and by what: sockets, URLs and tokens.
 
 pub(crate) mod arrivals;
+pub(crate) mod devices;
 pub(crate) mod grants;
 pub(crate) mod machines;
 pub(crate) mod reservations;

@@ -2,7 +2,7 @@
 
 use std::rc::Rc;
 
-use kelpie_epoch::{TokenRecord, TokenRole, View};
+use kelpie_epoch::{Feature, TokenRecord, TokenRole, View};
 use kelpie_membership::Request;
 use kelpie_node_api::{Error, KnownToken, Refusal, Role, TokenInfo, TokenList};
 
@@ -52,6 +52,11 @@ impl Tokens {
             Role::VmHost => TokenRole::VmHost,
             Role::DiskManager => TokenRole::DiskManager,
             Role::Administrator => TokenRole::Administrator,
+            Role::Mapper if view.allows(Feature::Devices) => TokenRole::Mapper,
+            Role::Mapper => {
+                let why = "a node of an earlier release couldn't read a mapper's token; run `kelpie cluster upgrade`".into();
+                return Err(Refusal::NotReady { why }.into());
+            }
         };
         let record = Some(Box::new(TokenRecord { digest, role, node, prefix, expires }));
         // The checks hold as of this view, so any later change to that name must supersede the order.
@@ -105,6 +110,7 @@ impl Tokens {
                 TokenRole::VmHost | TokenRole::SuspendedVmHost => Role::VmHost,
                 TokenRole::DiskManager | TokenRole::SuspendedDiskManager => Role::DiskManager,
                 TokenRole::Administrator | TokenRole::SuspendedAdministrator => Role::Administrator,
+                TokenRole::Mapper | TokenRole::SuspendedMapper => Role::Mapper,
             };
             KnownToken {
                 digest,

@@ -9,6 +9,7 @@ use std::time::Duration;
 use kelpie_node_api::UrlTemplate;
 
 use crate::access::arrivals::Arrivals;
+use crate::access::devices::Devices;
 use crate::access::grants::Grants;
 use crate::access::machines::Machines;
 use crate::access::reservations::Reservations;
@@ -52,6 +53,7 @@ pub(crate) struct Parts {
     pub snapshot_sockets: Rc<SnapshotSockets>,
     pub reservations: Rc<Reservations>,
     pub arrivals: Rc<Arrivals>,
+    pub devices: Rc<Devices>,
     pub status: Rc<StatusCollector>,
     pub drive_watch: Rc<DriveWatch>,
     pub event_loop: Rc<EventLoopWatch>,
@@ -88,6 +90,7 @@ impl Parts {
             SnapshotSockets::new(cx, &nameless, &grants, &urls, &sockets, &socket_grants, &machines);
         let reservations = Reservations::new(cx, &machines, &snapshot_sockets);
         let arrivals = Arrivals::new(cx, &sockets, &machines, &snapshot_sockets, &reservations);
+        let devices = Devices::new(cx, &sockets, &reservations);
         let reports = Reports::new(cx);
         let status = StatusCollector::new(cx, &reports);
         let drive_watch = DriveWatch::new(cx);
@@ -119,6 +122,7 @@ impl Parts {
             snapshot_sockets,
             reservations,
             arrivals,
+            devices,
             status,
             drive_watch,
             event_loop,

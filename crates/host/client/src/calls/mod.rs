@@ -1,6 +1,7 @@
 //! A client of the API: one method for each call, and errors that say whether anything may have changed.
 
 mod changes;
+mod devices;
 mod diff;
 mod exchange;
 mod insight;

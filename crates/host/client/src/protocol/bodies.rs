@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use kelpie_node_api::{DiskCommand, ReservationCommand, Role, Ticket, TokenInfo};
+use kelpie_node_api::{DeviceCommand, DiskCommand, ReservationCommand, Role, Ticket, TokenInfo};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
@@ -20,6 +20,13 @@ pub struct Execute {
 #[derive(Serialize, Deserialize, ToSchema)]
 pub struct Reserve {
     pub command: ReservationCommand,
+    pub ticket: Ticket,
+}
+
+/// The second step of mapping or unmapping a disk.
+#[derive(Serialize, Deserialize, ToSchema)]
+pub struct ChangeDevice {
+    pub command: DeviceCommand,
     pub ticket: Ticket,
 }
 
@@ -48,7 +55,7 @@ pub struct LossPreview {
 pub struct NewToken {
     pub name: String,
     pub role: Role,
-    /// A VM host's own node. The default is the token's name.
+    /// A VM host's own node. The default is the token's name. A mapper with none maps at any.
     pub node: Option<String>,
     /// Confines it to the disks whose names begin with this.
     pub prefix: Option<String>,

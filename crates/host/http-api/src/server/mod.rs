@@ -3,6 +3,7 @@
 mod arrivals;
 mod caller;
 mod dashboard;
+mod devices;
 mod diff;
 mod guard;
 mod insight;

@@ -2,7 +2,9 @@
 
 use axum::http::Method;
 use kelpie_client::Fault;
-use kelpie_node_api::{DiskCommand, Elsewhere, GuestSocket, ReservationCommand, Role, TokenInfo, name_at};
+use kelpie_node_api::{
+    DeviceCommand, DiskCommand, Elsewhere, GuestSocket, ReservationCommand, Role, TokenInfo, name_at,
+};
 
 /// What a call is about, for a token that is confined to some disks.
 enum Subject {
@@ -14,7 +16,7 @@ enum Subject {
     Cluster,
 }
 
-const EVERYBODY: &[Role] = &[Role::Viewer, Role::VmHost, Role::DiskManager];
+const EVERYBODY: &[Role] = &[Role::Viewer, Role::Mapper, Role::VmHost, Role::DiskManager];
 
 /// The roles that may make a call besides administrators. `route` is its path as the router has it.
 fn rule(method: &Method, route: &str) -> (&'static [Role], Subject) {
@@ -28,7 +30,9 @@ fn rule(method: &Method, route: &str) -> (&'static [Role], Subject) {
             | Err("/v1/node/dashboard-key"),
         ) => (EVERYBODY, Subject::Cluster),
         (true, Ok("" | "/snapshots" | "/location" | "/diff" | "/load")) => (EVERYBODY, Subject::Disk),
-        (false, Ok("/ticket" | "/reservation")) => (&[Role::VmHost, Role::DiskManager], Subject::Disk),
+        (false, Ok("/ticket")) => (&[Role::Mapper, Role::VmHost, Role::DiskManager], Subject::Disk),
+        (false, Ok("/device")) => (&[Role::Mapper], Subject::Disk),
+        (false, Ok("/reservation")) => (&[Role::VmHost, Role::DiskManager], Subject::Disk),
         (false, Err("/v1/node/arrivals")) => (&[Role::VmHost, Role::DiskManager], Subject::Harmless),
         (false, Ok("/commands" | "/url" | "/check") | Err("/v1/exports/{export}/transfer")) => {
             (&[Role::DiskManager], Subject::Disk)
@@ -94,6 +98,13 @@ pub(super) fn check_reservation(caller: &TokenInfo, command: &ReservationCommand
         ));
     }
     socket.map_or(Ok(()), |socket| check_socket(caller, socket))
+}
+
+pub(super) fn check_device(caller: &TokenInfo, command: &DeviceCommand) -> Result<(), Fault> {
+    match caller.node.as_deref() {
+        Some(own) if own != command.node() => Err(forbidden(caller, format!("maps only at node {own}"))),
+        _ => Ok(()),
+    }
 }
 
 /// A domain's paths are free at every node where it isn't running, so only their names say whose they are.

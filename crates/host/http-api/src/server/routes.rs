@@ -25,7 +25,7 @@ use super::guard::{self, Guard};
 use super::link::Link;
 use super::rejection::{self, Rejection};
 use super::strict::{self, Body, Operations, Query};
-use super::{arrivals, dashboard, diff, insight, metrics, policy, redact, session, tokens};
+use super::{arrivals, dashboard, devices, diff, insight, metrics, policy, redact, session, tokens};
 
 pub(super) type Node<N> = State<Arc<Link<N>>>;
 type Caller = Extension<TokenInfo>;
@@ -38,7 +38,7 @@ pub(super) type Answer<T> = Result<Json<T>, Rejection>;
     paths(
         ping, about, arrivals::receive, counters, status, administer, stakes, loss_preview, note_loss_preview,
         drives, change_drive, check_leaks, disks, disk, snapshots, find_snapshots, diff::diff, locate,
-        url, ticket, execute, reserve, check_disk, session::open, metrics::scrape,
+        url, ticket, execute, reserve, devices::change_device, check_disk, session::open, metrics::scrape,
         tokens::list, tokens::create, tokens::confirm, tokens::revoke, super::dashboard::key,
         insight::space, insight::loads, insight::disk_load,
         insight::events, insight::traffic, insight::disk_metrics
@@ -104,6 +104,7 @@ pub(super) fn routers<N: Control>(link: Arc<Link<N>>, keys: super::ServerKeys) -
         .route("/v1/disks/{name}/ticket", post(ticket::<N>))
         .route("/v1/disks/{name}/commands", post(execute::<N>))
         .route("/v1/disks/{name}/reservation", post(reserve::<N>))
+        .route("/v1/disks/{name}/device", post(devices::change_device::<N>))
         .route("/v1/disks/{name}/check", post(check_disk::<N>))
         .route("/v1/exports/{export}/transfer", post(session::open::<N>))
         .route_layer(strict)
@@ -359,7 +360,7 @@ async fn ticket<N: Control>(State(link): Node<N>, Path(name): Path<String>) -> A
 
 /// A token is confined by the name in the path, but a command goes to the ticket's disk, which its caller can edit.
 /// So that must be the disk that has the name. If it once was, it has been deleted or renamed since.
-async fn check_tickets_disk<N: Control>(
+pub(super) async fn check_tickets_disk<N: Control>(
     link: &Link<N>,
     caller: &TokenInfo,
     export: &str,

@@ -35,14 +35,16 @@ fn settle(NewToken { name, role, node, prefix, expires_in }: NewToken) -> Result
         Role::Administrator if prefix.is_some() => {
             Some("an administrator could make itself a wider one; give a prefix to a disk-manager")
         }
-        _ if node.is_some() && role != Role::VmHost => Some("only a vm-host has a node"),
+        _ if node.is_some() && !matches!(role, Role::VmHost | Role::Mapper) => {
+            Some("only a vm-host or a mapper has a node")
+        }
         _ if expires_in == Some(0) => Some("it would have expired already"),
         _ => None,
     };
     if let Some(why) = objection {
         return Err(Refusal::BadToken { why: why.into() });
     }
-    let node = (role == Role::VmHost).then(|| node.unwrap_or_else(|| name.clone()));
+    let node = node.or_else(|| (role == Role::VmHost).then(|| name.clone()));
     Ok(TokenInfo {
         name,
         role,

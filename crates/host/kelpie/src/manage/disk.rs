@@ -6,7 +6,7 @@ use kelpie_client::{Client, ClientError};
 use kelpie_node_api::{DiskCommand, DiskDetails, Labels, Parent, check_export_name, check_size};
 
 use super::transfer::{Reading, export, import};
-use super::{limit, list, mirror, reserve, tree};
+use super::{device, limit, list, mirror, reserve, tree};
 use crate::error::{Error, Result};
 use crate::output::{Output, bytes_bar, table};
 use crate::units::Size;
@@ -52,6 +52,10 @@ pub enum Command {
     Migrate(reserve::Migrate),
     /// End one node's part in a reservation, and the reservation with its last part
     Detach(reserve::Detach),
+    /// Reserve a disk, make a block device of it on a node's host, and print its path
+    Map(device::Map),
+    /// Remove a disk's block device, unless it is in use, and end its reservation
+    Unmap(device::Device),
     /// Grow a disk, even while it is in use
     Resize {
         name: String,
@@ -151,6 +155,8 @@ impl Command {
             Self::Attach(attach) => attach.run(client, output).await,
             Self::Migrate(migrate) => migrate.run(client, output).await,
             Self::Detach(detach) => detach.run(client, output).await,
+            Self::Map(map) => map.run(client, output).await,
+            Self::Unmap(device) => device.unmap(client, output).await,
             Self::Resize { name, size, reconnect } => {
                 check_size(size.0)?;
                 client.change(&name, DiskCommand::Resize { size: size.0 }).await?;

@@ -4,6 +4,7 @@ mod background;
 pub mod backup;
 mod check;
 mod cluster;
+mod device;
 mod disk;
 mod drive;
 mod events;

@@ -10,11 +10,20 @@ use crate::error::{Error, Result};
 use crate::output::{Output, note};
 
 #[derive(Clone, Copy, clap::ValueEnum)]
-enum Outage {
+pub enum Outage {
     /// A request that can't be served fails after 25 seconds
     Fail,
     /// It waits for as long as it takes
     Wait,
+}
+
+impl From<Outage> for OutagePolicy {
+    fn from(outage: Outage) -> Self {
+        match outage {
+            Outage::Fail => Self::Fail,
+            Outage::Wait => Self::Wait,
+        }
+    }
 }
 
 #[derive(Clone, Copy, clap::ValueEnum)]
@@ -115,10 +124,7 @@ pub struct Detach {
 impl Attach {
     pub async fn run(self, client: &Client, output: Output) -> Result {
         let Self { name, node, owner, socket, force, follow, managed, take_over, outage } = self;
-        let outage = outage.map(|outage| match outage {
-            Outage::Fail => OutagePolicy::Fail,
-            Outage::Wait => OutagePolicy::Wait,
-        });
+        let outage = outage.map(Into::into);
         let (is_undeclared, machine) = (socket.vhost.is_some() && socket.machine.is_none(), socket.machine());
         let socket = socket.chosen();
         let elsewhere = match (force, managed, take_over) {

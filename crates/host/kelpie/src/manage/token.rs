@@ -14,6 +14,8 @@ pub enum Role {
     /// Also reserves and releases disks at its own node
     #[value(alias = "host")]
     VmHost,
+    /// Sees as a viewer does, and maps disks as block devices
+    Mapper,
     /// Does anything to disks, and nothing to the cluster
     #[value(alias = "manager")]
     DiskManager,
@@ -29,7 +31,7 @@ pub enum Command {
         name: String,
         #[arg(long)]
         role: Role,
-        /// A vm-host's own node [default: the token's name]
+        /// A vm-host's own node [default: the token's name], or a mapper's only one [default: any]
         #[arg(long)]
         node: Option<String>,
         /// Confine it to the disks whose names begin with this
@@ -61,6 +63,7 @@ impl Command {
                 let role = match role {
                     Role::Viewer => kelpie_node_api::Role::Viewer,
                     Role::VmHost => kelpie_node_api::Role::VmHost,
+                    Role::Mapper => kelpie_node_api::Role::Mapper,
                     Role::DiskManager => kelpie_node_api::Role::DiskManager,
                     Role::Administrator => kelpie_node_api::Role::Administrator,
                 };

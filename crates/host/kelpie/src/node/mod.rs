@@ -5,6 +5,7 @@
 mod address;
 mod anchor;
 mod claims;
+mod devices;
 mod joining;
 mod logging;
 mod name_cache;
@@ -25,6 +26,7 @@ use kelpie_node::{Config, DrivesConfig, Node};
 use kelpie_os::{Destination, NodeThreads, PeerNetwork, RunDirectory};
 use tokio::signal::unix::{SignalKind, signal};
 
+pub use devices::DeviceService;
 pub use settings::{Flags, VHOST_DIR_HAS_GONE, cores, drive_name};
 
 pub use sockets::{Arriving, declare, noted};
@@ -49,6 +51,7 @@ enum Ending {
 }
 
 pub async fn run(rt: Rt, mut settings: Settings) -> Result {
+    devices::prepare_process(&settings)?;
     let mut stop = pin!(stop_request()?);
     // It would kill the node with no hand-over, and systemd would take that for a clean exit and leave it down.
     let _ignored = signal(SignalKind::hangup()).doing("catch SIGHUP")?;

@@ -86,6 +86,10 @@ pub struct Flags {
     /// group for their VMs'. The package sets it [default: the node starts them]
     #[arg(long, value_name = "PATH")]
     relay_service: Option<PathBuf>,
+    /// Let `disk map` make block devices on this host, through the `kelpie device-service` at this socket. The node
+    /// must start with CAP_SYS_RESOURCE
+    #[arg(long, value_name = "PATH")]
+    device_service: Option<PathBuf>,
     /// Where `disk attach --socket` and `--vhost` may put sockets: in this folder, or one directly inside
     /// it; may be repeated. They may also be beside a Unix socket of --nbd
     #[arg(long, value_name = "DIR")]
@@ -178,6 +182,7 @@ pub struct Settings {
     pub api_key: Option<PathBuf>,
     pub nbd_tls_psk: Option<PathBuf>,
     pub relay_service: Option<PathBuf>,
+    pub device_service: Option<PathBuf>,
     pub socket_dirs: Vec<PathBuf>,
     pub join: Vec<String>,
     pub bootstrap: bool,
@@ -243,6 +248,7 @@ impl Flags {
             api_key: self.api_key.or(file.api_key),
             nbd_tls_psk: self.nbd_tls_psk.or(file.nbd_tls_psk),
             relay_service: self.relay_service.or(file.relay_service),
+            device_service: self.device_service.or(file.device_service),
             socket_dirs: either(self.socket_dir, file.socket_dir),
             join,
             // Old objects in a new cluster would pass for those of its disks.

@@ -134,8 +134,17 @@ impl<'a> Host<'a> {
             self.run(&format!("install -d -o {user} -g {group} -m {mode} {top}/{name}"));
         }
         let (umask, start) = (unit("UMask"), unit("ExecStart").replace("/usr/bin", "/run/bin"));
-        let [bounding, ambient] = ["CapabilityBoundingSet", "AmbientCapabilities"]
-            .map(|key| format!("-all,{}", unit(key).to_lowercase().replace("cap_", "+").replace(' ', ",")));
+        // As systemd does, it leaves out a capability that this machine withholds.
+        let is_available = |cap: &String| {
+            Command::new("setpriv").args(["--inh-caps", cap, "true"]).output().unwrap().status.success()
+        };
+        let [bounding, ambient] = ["CapabilityBoundingSet", "AmbientCapabilities"].map(|key| {
+            let listed = unit(key).to_lowercase().replace("cap_", "+");
+            format!(
+                "-all,{}",
+                Vec::from_iter(listed.split(' ').map(String::from).filter(is_available)).join(",")
+            )
+        });
         let as_user = format!(
             "setpriv --reuid {user} --regid {group} --init-groups --pdeathsig KILL --no-new-privs \
              --bounding-set {bounding} --inh-caps {ambient} --ambient-caps {ambient}"

@@ -22,8 +22,8 @@ use std::rc::Rc;
 
 use kelpie_event_loop::share_of_descriptors;
 use kelpie_node_api::{
-    GuestSocket, Leaving, LeavingDisk, Listeners, Listening, Machine, OutagePolicy, ReservedExport,
-    is_snapshot,
+    DeviceAnswer, DeviceOrder, GuestSocket, Leaving, LeavingDisk, Listeners, Listening, Machine,
+    OutagePolicy, ReservedExport, is_snapshot,
 };
 use kelpie_vhost::{Launcher, declaration};
 use tokio::sync::{Semaphore, watch};
@@ -34,6 +34,7 @@ pub use self::directories::Directories;
 use self::note::{Note, Service};
 pub use self::note::{declare, noted};
 use self::socket::{CLIENT, Servers, Socket};
+use super::devices::Devices;
 use super::joining::Joining;
 use super::settings::Settings;
 
@@ -72,6 +73,7 @@ pub struct Sockets {
     /// By real path. One that has been closed stays for as long as it has connections.
     by_path: RefCell<BTreeMap<PathBuf, Rc<Socket>>>,
     libvirt_questions: Semaphore,
+    devices: Devices,
 }
 
 impl Sockets {
@@ -98,6 +100,7 @@ impl Sockets {
             servers,
             by_path: RefCell::default(),
             libvirt_questions: Semaphore::new(LIBVIRT_QUESTIONS_MAX),
+            devices: Devices::new(settings),
         };
         let sockets = Rc::new(sockets);
         sockets.servers.exports.heed(&sockets);
@@ -305,6 +308,10 @@ impl Listeners for Sockets {
             });
             Ok(served.collect())
         })
+    }
+
+    fn order_device(&self, order: DeviceOrder) -> DeviceAnswer<'_> {
+        Box::pin(self.devices.order(order))
     }
 
     fn close(&self, socket: &GuestSocket, export: &str) {

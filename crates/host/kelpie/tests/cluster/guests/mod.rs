@@ -1,7 +1,9 @@
 //! Linux guests on a real cluster, over both front ends, set up as docs/guests.md says.
 
+mod devices;
 mod files;
 mod halted;
+mod host;
 mod machines;
 mod memory;
 mod migration;

@@ -36,14 +36,18 @@ pub struct Vm {
 
 impl Vm {
     pub fn boot(arguments: &str) -> Self {
-        let vm = Self::launch(arguments);
+        Self::boot_on(MACHINE, arguments)
+    }
+
+    pub fn boot_on(machine: &str, arguments: &str) -> Self {
+        let vm = Self::launch(&format!("{machine} {arguments}"));
         vm.read_until("<<ready>>");
         vm
     }
 
     /// Starts a second QEMU, which waits for `migrate_to`.
     pub fn await_migration(arguments: &str) -> Self {
-        let vm = Self::launch(&format!("{arguments} -incoming defer"));
+        let vm = Self::launch(&format!("{MACHINE} {arguments} -incoming defer"));
         vm.listen_for_migration();
         vm
     }
@@ -64,13 +68,13 @@ impl Vm {
 
     /// With no Linux.
     pub fn launch_bare(arguments: &str) -> Self {
-        Self::spawn(arguments, &[])
+        Self::spawn(&format!("{MACHINE} {arguments}"), &[])
     }
 
     fn spawn(arguments: &str, kernel: &[&str]) -> Self {
         let folder = tempfile::tempdir().unwrap();
         let mut qemu = Command::new("qemu-system-x86_64");
-        qemu.args(MACHINE.split_whitespace().chain(arguments.split_whitespace()))
+        qemu.args(arguments.split_whitespace())
             .args(kernel)
             .args(["-qmp", &format!("unix:{}/qmp,server=on,wait=off", folder.path().display())])
             .stdin(Stdio::piped())
@@ -94,6 +98,14 @@ impl Vm {
             panic!("`{command}` failed: {output}")
         };
         output.trim().to_owned()
+    }
+
+    /// For a test that is failing: whatever the guest prints in answer, if it still can.
+    pub fn last_words(&self, command: &str) -> String {
+        let _ = writeln!(self.child.stdin.as_ref().unwrap(), "{command}");
+        std::iter::from_fn(|| self.console.recv_timeout(Duration::from_secs(3)).ok())
+            .map(|line| line + "\n")
+            .collect()
     }
 
     #[track_caller]

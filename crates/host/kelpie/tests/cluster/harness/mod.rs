@@ -14,7 +14,7 @@ mod qemu_io;
 use std::fmt::Debug;
 use std::time::{Duration, Instant};
 
-pub use cluster::{Cluster, fresh_address};
+pub use cluster::{Cluster, KELPIE, fresh_address};
 pub use commands::{Outcome, number};
 pub use data::{Image, assert_same, compare, pattern};
 pub use device::Device;
