@@ -37,6 +37,11 @@ impl Pacer {
         self.paid_until.get()
     }
 
+    /// When the work let through so far will have been paid for.
+    pub fn paid_until(&self) -> Instant {
+        self.paid_until.get()
+    }
+
     /// Forgets what is still owed, for when the rate that it was charged at no longer holds.
     pub fn forgive(&self) {
         self.forgive_beyond(self.rt.now());

@@ -48,6 +48,11 @@ pub trait Runtime {
         None
     }
 
+    /// For how much of the time since it last asked this thread has been awake, from 0 to 1.
+    fn busy_share(&self) -> f32 {
+        0.0
+    }
+
     /// Whether to assert, as it runs, the invariants that cost too much for a real node.
     fn checks_invariants(&self) -> bool {
         false
@@ -90,6 +95,10 @@ impl Rt {
 
     pub fn random(&self) -> u64 {
         self.0.random()
+    }
+
+    pub fn busy_share(&self) -> f32 {
+        self.0.busy_share()
     }
 
     pub fn checks_invariants(&self) -> bool {

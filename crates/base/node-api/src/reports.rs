@@ -317,6 +317,9 @@ pub struct NodeMetrics {
     pub dirty_bytes: u64,
     /// Bytes of guests' writes that went straight to their holders.
     pub staged_bytes: u64,
+    /// How often a disk has moved between the gateway's threads.
+    #[serde(default)]
+    pub relocations: u64,
     /// Times that a holder was late with a staged write, and a stand-in was asked.
     pub hedged_stagings: u64,
     /// Writes that waited for write-back to make room in memory.

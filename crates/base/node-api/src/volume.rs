@@ -1,5 +1,7 @@
 //! Guest I/O.
 
+use std::ops::ControlFlow;
+use std::task::Waker;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -98,7 +100,7 @@ pub trait Volume: 'static {
     /// The request that the front end makes next has queued there for this long.
     fn note_queued(&self, _time: Duration) {}
     /// Runs `job` with this volume on the thread that serves its disk, so that its requests cross no threads. All
-    /// volumes of one export have the same. Dropping the future drops the job soon after.
+    /// volumes of one export have the same at any one time. Dropping the future drops the job soon after.
     ///
     /// Until then a volume reports only what held at its opening, and takes no part in [doubts](Self::doubt).
     async fn on_own_thread<F>(self, job: impl FnOnce(Self) -> F + Send + 'static) -> F::Output
@@ -107,6 +109,29 @@ pub trait Volume: 'static {
         F: Future<Output: Send> + 'static,
     {
         job(self).await
+    }
+    /// Whether its disk is waiting to move to another thread. The front end should then begin no request, and once it has
+    /// none, let [`follow`](Self::follow) go on. `waker` is woken when this changes, which is soon if it is true.
+    fn is_asked_to_move(&self, _waker: &Waker) -> bool {
+        false
+    }
+    /// Like [`on_own_thread`](Self::on_own_thread), for a job that gives the volume back when it is asked to move. It is then
+    /// run again, on whichever thread has the disk.
+    async fn follow<S: Send + 'static, T: Send + 'static, F>(self, state: S, job: fn(Self, S) -> F) -> T
+    where
+        Self: Sized,
+        F: Future<Output = ControlFlow<T, (Self, S)>> + 'static,
+    {
+        let run = async move |mut volume: Self| {
+            let mut state = state;
+            loop {
+                match Box::pin(job(volume, state)).await {
+                    ControlFlow::Break(outcome) => return outcome,
+                    ControlFlow::Continue(paused) => (volume, state) = paused,
+                }
+            }
+        };
+        self.on_own_thread(run).await
     }
     /// The front end must then hang up.
     fn withdrawal(&self) -> Withdrawal {

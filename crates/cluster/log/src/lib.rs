@@ -36,6 +36,7 @@ mod writer;
 use std::cell::Cell;
 use std::rc::Rc;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
 use std::time::Duration;
 
 use appender::Appender;
@@ -60,7 +61,7 @@ pub use stopped::{Stopped, Unreplayable};
 use takeover::Abandonment;
 pub use takeover::{Replay, TakeoverError};
 use tokio::sync::Semaphore;
-pub use writer::{Deposed, Writer};
+pub use writer::{Deposed, PackedWriter, Writer};
 
 /// How long to wait for a keeper's answer before trying again.
 const PATIENCE: Duration = Duration::from_secs(1);
@@ -74,12 +75,13 @@ const FOLLOWS_AT_ONCE: usize = 2;
 #[error("too few of the log's keepers answered")]
 pub struct Unavailable;
 
-/// The bounds on the work of all of a node's [`Logs`], whatever their threads.
+/// The bounds on the work of all of a node's [`Logs`], whatever their threads, and the generations that they may use.
 #[derive(Clone)]
 pub struct Permits {
     recalls: Arc<Semaphore>,
     takeovers: Arc<takeover_queue::TakeoverQueue>,
     follows: Arc<Semaphore>,
+    round: Arc<AtomicU64>,
 }
 
 impl Default for Permits {
@@ -88,11 +90,12 @@ impl Default for Permits {
             recalls: Arc::new(Semaphore::new(recalls::RECALLS_MAX)),
             takeovers: Arc::new(takeover_queue::TakeoverQueue::new()),
             follows: Arc::new(Semaphore::new(FOLLOWS_AT_ONCE)),
+            round: Arc::default(),
         }
     }
 }
 
-/// One of this node's threads as a user of logs. In one life, each log is taken over by only one of them.
+/// One of this node's threads as a user of logs. Each log is written by only one of them at a time.
 #[derive(Clone)]
 pub struct Logs(Rc<Inner>);
 
@@ -100,7 +103,7 @@ struct Inner {
     peers: Peers,
     life: Life,
     /// The highest round seen in any log, so that this life never uses a generation twice in one.
-    round: Cell<u64>,
+    round: Arc<AtomicU64>,
     keeper_hints: Hints<Nodes>,
     owner_hints: Hints<NodeId>,
     abandoned: Hints<Abandonment>,
@@ -135,7 +138,7 @@ impl Logs {
             stopped: Default::default(),
             peers,
             life,
-            round: Cell::new(0),
+            round: permits.round,
             keeper_hints: Hints::new(),
             owner_hints: Hints::new(),
             abandoned: Hints::new(),
@@ -214,12 +217,11 @@ impl Logs {
     fn saw(&self, generation: Generation) {
         // All of this node's logs share the counter, so an absurd refusal mustn't use it up.
         if messages::is_in_range(generation) {
-            self.0.round.update(|round| round.max(generation.round));
+            self.0.round.fetch_max(generation.round, SeqCst);
         }
     }
 
     fn next_generation(&self) -> Generation {
-        self.0.round.update(|round| round + 1);
-        Generation { round: self.0.round.get(), life: self.0.life }
+        Generation { round: self.0.round.fetch_add(1, SeqCst) + 1, life: self.0.life }
     }
 }

@@ -1,5 +1,6 @@
 //! Getting a call about a disk to the one thread of this node that may write that disk.
 
+use std::any::Any;
 use std::rc::Rc;
 
 use futures::FutureExt;
@@ -8,12 +9,19 @@ use kelpie_types::{DiskId, NodeId, codec};
 
 use crate::{Call, Peers};
 
-/// Gives the disk's thread, unless that is this one.
-pub(crate) type DiskRouter = Box<dyn Fn(DiskId) -> Option<Remote<Peers>>>;
+/// Which thread has a disk.
+pub enum DiskThread {
+    /// It stays here for as long as this is kept.
+    This(Box<dyn Any>),
+    /// If it has moved on by then, the call follows it.
+    Other(Remote<Peers>),
+}
+
+pub(crate) type DiskRouter = Box<dyn Fn(DiskId) -> DiskThread>;
 
 impl Peers {
     /// Without this, every disk is this thread's. All of a node's threads must choose alike.
-    pub fn route_disks(&self, router: impl Fn(DiskId) -> Option<Remote<Self>> + 'static) {
+    pub fn route_disks(&self, router: impl Fn(DiskId) -> DiskThread + 'static) {
         assert!(self.0.disk_router.set(Box::new(router)).is_ok(), "a thread has one router");
     }
 
@@ -26,14 +34,14 @@ impl Peers {
         handler: impl Fn(Rc<S>, NodeId, C) -> F + 'static,
     ) {
         let peers = Rc::downgrade(&self.0);
-        let elsewhere = move |request: &C| {
+        let locate = move |request: &C| {
             let here = Self(peers.upgrade()?);
-            let thread = here.0.disk_router.get()?(disk_of(request)?)?;
+            let thread = here.0.disk_router.get()?(disk_of(request)?);
             Some((here, thread))
         };
-        self.serve(server, move |server, from, request| match elsewhere(&request) {
-            None => handler(server, from, request).left_future(),
-            Some((here, thread)) => here.forward(&thread, from, &request).right_future(),
+        self.serve(server, move |server, from, request| match locate(&request) {
+            Some((here, DiskThread::Other(thread))) => here.forward(&thread, from, &request).right_future(),
+            pin => handler(server, from, request).inspect(move |_| drop(pin)).left_future(),
         });
     }
 

@@ -35,6 +35,7 @@ use std::sync::Arc;
 
 use admission::Admission;
 pub use batcher::{Batched, Batcher, Batching, InFlight};
+pub use by_disk::DiskThread;
 pub use caller::{Caller, Recipient};
 pub use calls::{CallError, Outcome};
 use detours::Detours;

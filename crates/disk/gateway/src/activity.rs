@@ -45,8 +45,8 @@ struct Counts {
     waits: Breakdown,
 }
 
-#[derive(Default)]
-struct Windows {
+#[derive(Clone, Copy, Default)]
+pub(crate) struct Windows {
     /// When the present one began.
     began: Instant,
     present: Counts,
@@ -80,6 +80,15 @@ impl Activities {
 }
 
 impl Activity {
+    /// What it has counted, for the one on another thread that takes its place.
+    pub fn windows(&self) -> Windows {
+        *self.windows.borrow()
+    }
+
+    pub fn carry_on(&self, windows: Windows) {
+        self.windows.replace(windows);
+    }
+
     /// Counts `request` as under way until it is dropped.
     pub fn track<F: Future>(&self, request: F) -> Tracked<'_, F> {
         if self.in_flight.replace(self.in_flight.get() + 1) == 0 {

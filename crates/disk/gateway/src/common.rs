@@ -8,6 +8,7 @@ use kelpie_env::Bounds;
 use kelpie_node_api::NodeMetrics;
 
 use crate::background::merge::MergeThrottle;
+use crate::balancing::{Balancing, Loads};
 use crate::budget::Budget;
 use crate::cache::BlockCache;
 use crate::inode_cache::InodeMemory;
@@ -16,7 +17,9 @@ use crate::{Sharding, StagingPolicy};
 const CACHE_SIZE_MIN: u64 = 1 << 20;
 
 pub struct Common {
-    pub sharding: Sharding,
+    pub sharding: Arc<Sharding>,
+    pub(crate) balancing: Balancing,
+    pub(crate) loads: Loads,
     pub(crate) blocks: Arc<BlockCache>,
     pub(crate) inode_memory: InodeMemory,
     pub(crate) budget: Arc<Budget>,
@@ -33,6 +36,7 @@ impl Common {
     /// `cache_size` is split evenly between dirty and clean data. Requests that take `slow_request` are logged.
     pub fn new(
         shards: usize,
+        balancing: Balancing,
         cache_size: u64,
         bounds: Bounds,
         staging: StagingPolicy,
@@ -41,6 +45,8 @@ impl Common {
         let half = cache_size.max(CACHE_SIZE_MIN) / 2;
         Arc::new(Self {
             sharding: Sharding::new(shards),
+            balancing,
+            loads: Loads::new(shards),
             blocks: Arc::new(BlockCache::new((half / 8 * 5).min(bounds.block_cache_bytes as u64), shards)),
             inode_memory: InodeMemory::new(half / 8 * 3, shards),
             budget: Arc::new(Budget::new(half)),

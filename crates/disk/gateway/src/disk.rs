@@ -16,9 +16,10 @@ use crate::io::fairness::DiskQueue;
 use crate::io::order::Order;
 use crate::io::write::Writes;
 use crate::ownership::attachment::Attachment;
+use crate::relocation::Relocation;
 use crate::session::Session;
 use crate::state::DiskState;
-use crate::{Gateway, reserved, timeouts};
+use crate::{Gateway, Pin, reserved, timeouts};
 
 pub(crate) struct Disk {
     pub gateway: Rc<Gateway>,
@@ -29,6 +30,8 @@ pub(crate) struct Disk {
     pub connections: reserved::Connections,
     /// The session or the attachment has changed, or a client has left.
     pub changed: Signal,
+    /// How often an operator has asked that its clients learn its size.
+    pub reconnections_asked: Cell<u64>,
     pub reconnection_asked: Signal,
     pub order: Order,
     pub queue: DiskQueue,
@@ -38,11 +41,18 @@ pub(crate) struct Disk {
     /// Held during a takeover. Those who waited for it find in `last_failure` why it failed.
     pub takeover: tokio::sync::Mutex<()>,
     pub last_failure: Cell<TakeoverError>,
+    /// Its requests since its shard last looked at its load.
+    pub work: Cell<u64>,
+    pub relocation: Relocation,
+    _pin: Pin,
 }
 
 impl Drop for Disk {
     fn drop(&mut self) {
-        self.gateway.disks.borrow_mut().remove(&self.id);
+        // Otherwise it may have come back since.
+        if !self.relocation.has_left.get() {
+            self.gateway.disks.borrow_mut().remove(&self.id);
+        }
     }
 }
 
@@ -50,19 +60,28 @@ impl Disk {
     pub fn new(gateway: Rc<Gateway>, id: DiskId) -> Rc<Self> {
         Rc::new(Self {
             queue: DiskQueue::new(&gateway.load),
+            _pin: gateway.pin(id),
             gateway,
             id,
             session: RefCell::default(),
             attachment: RefCell::default(),
             connections: RefCell::default(),
             changed: Signal::default(),
+            reconnections_asked: Cell::new(0),
             reconnection_asked: Signal::default(),
             order: Order::default(),
             writes: Writes::default(),
             arriving: Cell::new(0),
             takeover: tokio::sync::Mutex::new(()),
             last_failure: Cell::new(TakeoverError::Unavailable),
+            work: Cell::new(0),
+            relocation: Relocation::default(),
         })
+    }
+
+    pub fn ask_to_reconnect(&self) {
+        self.reconnections_asked.update(|count| count + 1);
+        self.reconnection_asked.notify();
     }
 
     pub fn live_session(&self) -> Option<Rc<Session>> {

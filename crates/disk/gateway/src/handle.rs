@@ -5,6 +5,7 @@ use std::ops::Range;
 use std::rc::Rc;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
+use std::task::Waker;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -12,18 +13,21 @@ use futures::FutureExt;
 use futures::future::join_all;
 use kelpie_env::{Instant, Wait};
 use kelpie_node_api::{
-    DiffPage, Error, Extent, IoError, OutagePolicy, Refusal, Relay, ReservedExport, Volume, VolumeInfo,
+    DiffPage, Error, Extent, IoError, OutagePolicy, REQUEST_SIZE_MAX, Refusal, Relay, ReservedExport, Volume,
+    VolumeInfo,
 };
 use kelpie_types::DiskId;
 
-use crate::Gateway;
-use crate::activity::Activity;
+use crate::activity::{Activity, Windows};
 use crate::diff::Comparison;
+use crate::disk::Disk;
 use crate::io::client::Client;
 use crate::io::image::BLOCK;
-use crate::io::volume::Direct;
-use crate::reserved::Connection;
+use crate::io::volume::{Direct, PackedDirect};
+use crate::ownership::attachment::Attachment;
+use crate::reserved::{Connection, PackedConnection};
 use crate::url::{Target, Url, ended_if_gone};
+use crate::{Gateway, Pin};
 
 /// A longer trim than NBD can ask for goes in pieces, so that the memory bound can hold it up between them.
 const ZEROING_MAX: u64 = 4 << 30;
@@ -39,7 +43,24 @@ pub struct Handle {
     comparison: RefCell<Option<Rc<Comparison>>>,
     /// How long the next request has waited in the front end.
     queued: Cell<Duration>,
+    /// How many of the disk's requests to reconnect it knows of.
+    reconnections_seen: Cell<u64>,
     _counted: Arc<()>,
+    _pin: Pin,
+}
+
+/// A live disk's, on its way to another thread.
+pub(crate) struct PackedHandle {
+    name: String,
+    export: PackedExport,
+    activity: Windows,
+    url: Option<Arc<Url>>,
+    _counted: Arc<()>,
+}
+
+enum PackedExport {
+    Named(PackedDirect),
+    Reserved(Box<PackedConnection>),
 }
 
 enum Export {
@@ -73,8 +94,7 @@ impl Gateway {
         let volume = volume
             .map_err(ended_if_gone)
             .inspect_err(|error| self.log_refusal(url.disk, &url.name, error))?;
-        let handle = self.handle(url.disk, &url.name, Export::Named(volume));
-        Ok(Handle { url: Some(url), ..handle })
+        Ok(self.handle(url.disk, &url.name, Export::Named(volume), Some(url.clone())))
     }
 
     async fn attach_by_url(self: &Rc<Self>, url: &Url, deadline: Instant) -> Result<Client, Error> {
@@ -103,7 +123,7 @@ impl Gateway {
         let name = reservation.map_or_else(|| disk.to_string(), |held| held.disk_name.clone());
         let connection = async { self.connect(export, &meta?, relay, deadline).await };
         let connection = connection.await.inspect_err(|error| self.log_refusal(disk, &name, error))?;
-        Ok(self.handle(disk, &name, Export::Reserved(connection)))
+        Ok(self.handle(disk, &name, Export::Reserved(connection), None))
     }
 
     /// Looks at a reserved export without opening it.
@@ -116,17 +136,21 @@ impl Gateway {
         self.pass_for(export, None, &meta).map(|_| VolumeInfo { size: meta.size, read_only: false })
     }
 
-    fn handle(self: &Rc<Self>, disk: DiskId, name: &str, export: Export) -> Handle {
+    fn handle(self: &Rc<Self>, disk: DiskId, name: &str, export: Export, url: Option<Arc<Url>>) -> Handle {
         Handle {
             gateway: self.clone(),
             disk,
             name: name.into(),
+            reconnections_seen: Cell::new(
+                export.live_disk().map_or(0, |disk| disk.reconnections_asked.get()),
+            ),
             export,
             activity: self.activities.open(self.rt(), disk, name),
-            url: None,
+            url,
             comparison: RefCell::default(),
             queued: Cell::default(),
             _counted: self.common.handles.clone(),
+            _pin: self.pin(disk),
         }
     }
 
@@ -137,7 +161,59 @@ impl Gateway {
     }
 }
 
+impl Export {
+    fn live_disk(&self) -> Option<&Rc<Disk>> {
+        match self {
+            Self::Named(direct) => direct.client().ok().map(|client| &client.disk),
+            Self::Reserved(connection) => Some(connection.disk()),
+        }
+    }
+}
+
+impl PackedHandle {
+    pub(crate) fn unpack(self, disk: Rc<Disk>, attachment: Rc<Attachment>) -> Handle {
+        let (gateway, id) = (disk.gateway.clone(), disk.id);
+        gateway.ledgers.note_url(id, self.url.as_ref().map(|url| url.id));
+        let export = match self.export {
+            PackedExport::Named(direct) => Export::Named(direct.unpack(disk, attachment)),
+            PackedExport::Reserved(connection) => Export::Reserved(connection.unpack(disk, attachment)),
+        };
+        let handle = gateway.handle(id, &self.name, export, self.url);
+        handle.activity.carry_on(self.activity);
+        handle
+    }
+}
+
+impl Drop for Handle {
+    fn drop(&mut self) {
+        self.export.live_disk().inspect(|disk| disk.relocation.forget_front_end());
+    }
+}
+
 impl Handle {
+    /// For a front end that has been [asked to move](Volume::is_asked_to_move), and has no request under way. If the disk
+    /// does move, this gives its id. The handle is then of no more use, and the disk's new shard has [another](Gateway::claim).
+    pub fn depart(&self) -> Option<DiskId> {
+        self.export.live_disk()?.depart(self).then_some(self.disk)
+    }
+
+    pub(crate) fn pack(&self, attachment: &Rc<Attachment>) -> Option<PackedHandle> {
+        let export = match &self.export {
+            Export::Named(direct) => PackedExport::Named(direct.pack(attachment)?),
+            Export::Reserved(connection) => PackedExport::Reserved(Box::new(connection.pack(attachment)?)),
+        };
+        // Its front end has yet to act on that.
+        let is_told_to_reconnect =
+            self.export.live_disk()?.reconnections_asked.get() != self.reconnections_seen.get();
+        (!is_told_to_reconnect).then(|| PackedHandle {
+            name: self.name.clone(),
+            export,
+            activity: self.activity.windows(),
+            url: self.url.clone(),
+            _counted: self._counted.clone(),
+        })
+    }
+
     /// It is no `async fn`, which would hold a second copy of the large `request`.
     fn run<T>(
         &self,
@@ -146,6 +222,11 @@ impl Handle {
         request: impl Future<Output = Result<T, IoError>>,
     ) -> impl Future<Output = Result<T, IoError>> {
         self.gateway.common.note_request(self.gateway.shard);
+        // A trim's length says little of its work.
+        self.gateway.note_work(
+            self.export.live_disk().map(|disk| &**disk),
+            if kind == "zero" { 0 } else { bytes.min(REQUEST_SIZE_MAX as u64) },
+        );
         let queued = self.queued.take();
         self.activity.track(self.gateway.rt().timed(request)).map(move |(outcome, mut breakdown)| {
             breakdown.charge(Wait::Queued, queued);
@@ -247,7 +328,17 @@ impl Volume for Handle {
     }
 
     async fn until_asked_to_reconnect(&self) {
-        self.gateway.disk(self.disk).reconnection_asked.notified().await;
+        let Some(disk) = self.export.live_disk() else {
+            return self.gateway.disk(self.disk).reconnection_asked.notified().await;
+        };
+        // They are counted, since one may come while the front end is following the disk to its thread.
+        let news =
+            || Some(disk.reconnections_asked.get()).filter(|&count| count != self.reconnections_seen.get());
+        self.reconnections_seen.set(disk.reconnection_asked.until(news).await);
+    }
+
+    fn is_asked_to_move(&self, waker: &Waker) -> bool {
+        self.export.live_disk().is_some_and(|disk| disk.relocation.is_asked(waker))
     }
 
     async fn read(&self, offset: u64, length: usize) -> Result<Vec<Bytes>, IoError> {

@@ -3,7 +3,7 @@
 //! A write is appended to the disk's log and remembered in the dirty map. A read is answered from that
 //! map, the clean cache, or the holders. In the background, checkpoints fold the log into objects.
 //!
-//! A node may have several [`Gateway`]s, its *shards*, each on a thread of its own. A disk belongs to one.
+//! A node may have several [`Gateway`]s, its *shards*, each on a thread of its own. A disk is on one at a time.
 //!
 //! | For                                                | See               |
 //! |----------------------------------------------------|-------------------|
@@ -14,12 +14,14 @@
 //! | checkpoints, freeing and other work beside guests' | `background`      |
 //! | getting a disk's log, replaying it and keeping it  | `ownership`       |
 //! | a VM that has reserved a disk                      | `reserved`        |
+//! | which shard has a disk, and moving it to another   | `sharding`, `balancing`, `relocation` |
 //! | every time limit                                   | `timeouts`        |
 
 mod activity;
 mod admission;
 mod audit;
 mod background;
+mod balancing;
 mod budget;
 mod cache;
 mod commands;
@@ -33,6 +35,7 @@ mod io;
 mod messages;
 mod ownership;
 mod pool;
+mod relocation;
 mod reserved;
 mod session;
 mod sharding;
@@ -53,6 +56,7 @@ use std::time::Duration;
 
 pub use audit::{Judgement, garbage};
 pub use background::chores::listing_of;
+pub use balancing::Balancing;
 pub use commands::claims::claim_of;
 pub use common::Common;
 use disk::Disk;
@@ -66,7 +70,7 @@ use kelpie_node_api::{DiskLoad, DiskRef, DiskSummary, NodeMetrics, ReservedExpor
 use kelpie_peers::Peers;
 use kelpie_types::DiskId;
 pub use messages::{Description, ReservationOutcome, Settle};
-pub use sharding::{SHARDS_MAX, Sharding};
+pub use sharding::{Pin, SHARDS_MAX, Sharding};
 pub use url::Url;
 
 /// What a shard needs of its node.
@@ -97,6 +101,10 @@ pub struct Gateway {
     slow_requests: slow::SlowRequests,
     staging: StagingPolicy,
     disks: RefCell<BTreeMap<DiskId, Weak<Disk>>>,
+    /// Of disks that have moved here, until their front ends follow.
+    unclaimed: RefCell<BTreeMap<DiskId, Handle>>,
+    balancer: balancing::Balancer,
+    relocations: Cell<u64>,
     ledgers: io::meter::Ledgers,
     activities: activity::Activities,
     traffic: RefCell<Traffic>,
@@ -133,6 +141,9 @@ impl Gateway {
             slow_requests: slow::SlowRequests::new(peers.clone(), common.slow_request),
             staging: common.staging,
             disks: RefCell::default(),
+            unclaimed: RefCell::default(),
+            balancer: balancing::Balancer::default(),
+            relocations: Cell::new(0),
             ledgers: io::meter::Ledgers::new(peers.rt()),
             activities: activity::Activities::default(),
             traffic: RefCell::default(),
@@ -192,11 +203,16 @@ impl Gateway {
     fn disk(self: &Rc<Self>, id: DiskId) -> Rc<Disk> {
         let known = self.disks.borrow().get(&id).and_then(Weak::upgrade);
         known.unwrap_or_else(|| {
-            assert_eq!(self.common.sharding.shard_of(id), self.shard, "disk {id} is another shard's");
             let disk = Disk::new(self.clone(), id);
             self.disks.borrow_mut().insert(id, Rc::downgrade(&disk));
             disk
         })
+    }
+
+    fn pin(&self, disk: DiskId) -> Pin {
+        let pin = self.common.sharding.pin(disk);
+        assert_eq!(pin.shard, self.shard, "disk {disk} is another shard's");
+        pin
     }
 
     fn open_disks(&self) -> Vec<Rc<Disk>> {
@@ -208,6 +224,7 @@ impl Gateway {
         metrics.traffic.add(&self.traffic.borrow());
         metrics.attached_disks += self.open_disks().iter().filter(|disk| disk.has_client()).count() as u64;
         metrics.checkpoint_bytes += self.checkpoint_bytes.get();
+        metrics.relocations += self.relocations.get();
         metrics.staged_bytes += self.staged_bytes.get();
         metrics.hedged_stagings += self.objects.hedged_stagings();
         metrics.throttled_writes += self.throttled_writes.get();

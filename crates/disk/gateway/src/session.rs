@@ -7,7 +7,7 @@ use bytes::Bytes;
 use kelpie_env::sabotage::{Rule, garbled};
 use kelpie_env::{Instant, Rt, YieldBudget, race};
 use kelpie_epoch::View;
-use kelpie_inode::{Action, Meta, Op};
+use kelpie_inode::{Action, Meta, Op, Step};
 use kelpie_log::{Deposed, Payload, Writer};
 use kelpie_peers::Peers;
 use kelpie_types::{Position, codec};
@@ -49,8 +49,8 @@ pub(crate) struct Session {
 impl Session {
     /// `earlier` is the memory that the session which this one replaces is about to give back.
     pub async fn new(gateway: &Gateway, writer: Writer, contents: Contents, earlier: u64) -> Rc<Self> {
-        let (Contents { base, mut steps }, share) = (contents, gateway.budget.share());
-        let is_shed = !share.could_hold(steps.iter().map(data_bytes).sum(), earlier);
+        let Contents { base, mut steps } = contents;
+        let is_shed = !gateway.budget.share().could_hold(steps.iter().map(data_bytes).sum(), earlier);
         if is_shed {
             tracing::debug!(disk = %base.meta.disk, "shedding a tail that doesn't fit in memory");
             writer.shed_bodies();
@@ -59,13 +59,43 @@ impl Session {
         // Other takeovers must see all of it before this one yields.
         let mut untaken = gateway.budget.share();
         untaken.take(steps.iter().map(|step| step.body.len() as u64).sum());
+        let mut session =
+            Self::before_replay(gateway, writer, (base, &steps), is_shed, gateway.rt().random());
+        let mut budget = YieldBudget::default();
+        for step in steps {
+            let work = REPLAY_COST + whole_slots_trimmed(&step) as usize;
+            untaken.give_back(step.body.len() as u64);
+            session.state.get_mut().replay(step);
+            budget.spend(work).await;
+        }
+        session.change(DiskState::end_replay);
+        Rc::new(session)
+    }
+
+    /// Goes on from the session with this `number` on another thread, whose records were all in memory.
+    pub fn carry_on(gateway: &Gateway, writer: Writer, contents: Contents, number: u64) -> Rc<Self> {
+        let Contents { base, steps } = contents;
+        let mut session = Self::before_replay(gateway, writer, (base, &steps), false, number);
+        steps.into_iter().for_each(|step| session.state.get_mut().replay(step));
+        session.change(DiskState::end_replay);
+        Rc::new(session)
+    }
+
+    fn before_replay(
+        gateway: &Gateway,
+        writer: Writer,
+        (base, steps): (Base, &[Step]),
+        is_shed: bool,
+        number: u64,
+    ) -> Self {
+        let share = gateway.budget.share();
         let (rt, writer) = (gateway.rt().clone(), Rc::new(writer));
         let resources =
             Resources { log: writer.clone(), rt: rt.clone(), share, inodes: gateway.cache.inodes.clone() };
-        let state = DiskState::new(resources, base, &steps, is_shed);
-        let mut session = Self {
+        let state = DiskState::new(resources, base, steps, is_shed);
+        Self {
             writer,
-            number: rt.random(),
+            number,
             signals: state.signals().clone(),
             last_use: Cell::new(state.began()),
             state: RefCell::new(state),
@@ -76,16 +106,7 @@ impl Session {
             told: Told::default(),
             readers: Readers::default(),
             rt,
-        };
-        let mut budget = YieldBudget::default();
-        for step in steps {
-            let work = REPLAY_COST + whole_slots_trimmed(&step) as usize;
-            untaken.give_back(step.body.len() as u64);
-            session.state.get_mut().replay(step);
-            budget.spend(work).await;
         }
-        session.change(DiskState::end_replay);
-        Rc::new(session)
     }
 
     /// It must be let go of before any wait, which Clippy checks, and before any [`Self::change`].

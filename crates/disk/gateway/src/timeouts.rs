@@ -129,6 +129,23 @@ pub const HAND_OVER_TAKEOVER: Duration = Duration::from_secs(1);
 /// A stopping node waits this long for reads that are behind a throttled writer's own writes.
 pub const STOP_BEHIND_LIMITS: Duration = Duration::from_secs(1);
 
+// Moving disks between threads
+
+/// How often a shard that has requests looks at its load.
+pub const BALANCING_LOOK: Duration = Duration::from_millis(250);
+/// A shard that has said nothing of its load for this long is idle.
+pub const LOAD_MEMORY: Duration = Duration::from_secs(2);
+/// For how long another thread must have had room for all of a shard's disks, before they go there.
+pub const GATHERING_CALM_MIN: Duration = Duration::from_secs(2);
+pub const GATHERING_CALM_MAX: Duration = Duration::from_secs(256);
+/// If disks have to spread again this soon, that time doubles.
+pub const GATHERING_REGRET: Duration = Duration::from_secs(60);
+/// A disk that can't move within this time is left until the next decision.
+pub const RELOCATION_WANTED: Duration = Duration::from_secs(1);
+/// The longest that a guest's new requests wait for its earlier ones to end.
+pub const RELOCATION_PAUSE: Duration = Duration::from_millis(20);
+pub const RELOCATION_POLL: Duration = Duration::from_millis(2);
+
 // Logs and measurements
 
 /// One line for each disk and kind of event in this time.

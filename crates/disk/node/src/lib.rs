@@ -23,8 +23,8 @@ use kelpie_catalog::Catalog;
 pub use kelpie_drives::{Config as DrivesConfig, DRIVES_MAX};
 use kelpie_env::{Address, Env, Local, Message, Remote, Role, Service};
 use kelpie_epoch::Epoch;
+pub use kelpie_gateway::{Balancing, SHARDS_MAX as GATEWAY_THREADS_MAX, StagingPolicy};
 use kelpie_gateway::{Common, Gateway};
-pub use kelpie_gateway::{SHARDS_MAX as GATEWAY_THREADS_MAX, StagingPolicy};
 use kelpie_log::{Keeper, Logs};
 use kelpie_membership::{Contents, Heartbeats, Membership, OldLogs};
 use kelpie_node_api::{Error, Listeners, UrlTemplate};
@@ -51,6 +51,7 @@ pub struct Config {
     pub cache_size: u64,
     /// How many shards the gateway has.
     pub gateway_threads: usize,
+    pub balancing: Balancing,
     pub staging: StagingPolicy,
     /// Guests' requests that take this long are logged.
     pub slow_request: Duration,
@@ -149,6 +150,7 @@ impl Node {
         let bounds = peers.rt().bounds();
         let common = Common::new(
             config.gateway_threads,
+            config.balancing,
             config.cache_size,
             bounds,
             config.staging,

@@ -30,6 +30,8 @@ static POOL: LazyLock<ThreadPool<Class>> = LazyLock::new(|| {
 
 thread_local! {
     static WAITING_SINCE: Cell<Instant> = Cell::new(Instant::now());
+    /// Since when its waits have been added up, and their sum.
+    static WAITS: Cell<(Instant, Duration)> = Cell::new((Instant::now(), Duration::ZERO));
     static AWAKE_SINCE: Cell<Instant> = Cell::new(Instant::now());
 }
 
@@ -43,9 +45,16 @@ pub fn note_wait_begun(is_polled: bool) {
 
 pub fn note_wait_ended() {
     let now = Instant::now();
+    WAITS.with(|waits| waits.update(|(since, sum)| (since, sum + (now - WAITING_SINCE.get()))));
     if now - WAITING_SINCE.get() >= SLEEP_MIN {
         AWAKE_SINCE.set(now);
     }
+}
+
+/// See [`kelpie_env::Runtime::busy_share`].
+pub fn busy_share() -> f32 {
+    let (since, waited) = WAITS.replace((Instant::now(), Duration::ZERO));
+    (1.0 - waited.div_duration_f32(since.elapsed())).max(0.0)
 }
 
 /// Whether this thread should have so many bytes encrypted and sent by [`run`].

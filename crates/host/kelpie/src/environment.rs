@@ -13,6 +13,7 @@ use std::time::Duration;
 use kelpie_backup::S3Access;
 use kelpie_env::Bounds;
 use kelpie_event_loop::Polling;
+use kelpie_node::Balancing;
 use kelpie_os::Engine;
 use tracing_subscriber::filter::{LevelFilter, Targets};
 
@@ -67,6 +68,14 @@ pub fn io_engine() -> Result<Engine> {
 
 pub fn polling() -> Polling {
     if value("KELPIE_POLLING").is_some_and(|value| value == "off") { Polling::Off } else { Polling::On }
+}
+
+pub fn balancing() -> Balancing {
+    if value("KELPIE_BALANCING").is_some_and(|value| value == "random") {
+        Balancing::AtRandom
+    } else {
+        Balancing::ByLoad
+    }
 }
 
 pub fn stage_from() -> Result<Option<Size>> {

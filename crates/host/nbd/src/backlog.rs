@@ -149,6 +149,11 @@ impl Backlog {
         self.drain.is_some() || self.unseen.is_some()
     }
 
+    /// Whether a new connection's would do as well.
+    pub fn is_blank(&self) -> bool {
+        !self.exists() && !self.window.has_stalled()
+    }
+
     pub fn is_draining(&self) -> bool {
         self.drain.is_some()
     }

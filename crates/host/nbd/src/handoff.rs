@@ -1,14 +1,16 @@
-//! Moving a connection to the thread that serves its disk, at the end of its handshake.
+//! Moving a connection to the thread that serves its disk, at the end of its handshake, and whenever the disk moves.
 //!
 //! The handshake's last reply is sent only from there, so that no request spends its time limit waiting for the move.
 
 use std::cell::RefCell;
 use std::collections::BTreeMap;
+use std::ops::ControlFlow;
+use std::os::fd::OwnedFd;
 use std::rc::{Rc, Weak};
 use std::sync::Arc;
 use std::time::Duration;
 
-use kelpie_event_loop::{Account, Budget, Polling};
+use kelpie_event_loop::{Account, Budget, Guarded, Polling};
 use kelpie_node_api::Volume;
 use tokio::io::AsyncWriteExt;
 use tokio::time::timeout;
@@ -20,7 +22,7 @@ use crate::request::Agreement;
 use crate::silence::until_silent;
 use crate::socket::Socket;
 use crate::spool::{Spool, SpoolDirectory};
-use crate::transmission::{Dismissal, transmit};
+use crate::transmission::{Dismissal, Ending, transmit};
 use crate::{Hangup, Options, Stream};
 
 const FAREWELL_TIME_MAX: Duration = Duration::from_millis(500);
@@ -74,32 +76,56 @@ pub struct Handoff<S> {
     pub socket: Socket,
     pub export: String,
     pub agreement: Agreement,
-    pub last_reply: LastReply,
+    /// Until it has been sent.
+    pub last_reply: Option<LastReply>,
+    /// From then on.
+    pub size_told: Option<u64>,
     pub dismissal: Dismissal,
+    /// What `socket` stands for, if that isn't the stream. The disk's thread may go on for a moment after the server has
+    /// dropped the connection.
+    pub _evidence: Option<Arc<Guarded<OwnedFd>>>,
 }
 
 impl<S: Stream> Handoff<S> {
-    /// To be called on the volume's own thread.
-    pub async fn serve(self, volume: impl Volume) -> Result<(), Hangup> {
-        let Self { resources, mut stream, socket, export, agreement, last_reply, mut dismissal } = self;
+    /// To be called on the volume's own thread. It gives both back when the disk is to move to another.
+    pub async fn serve<V: Volume>(volume: V, mut this: Self) -> ControlFlow<Result<(), Hangup>, (V, Self)> {
+        match this.transmit(&volume).await {
+            Ok(Ending::Paused) => ControlFlow::Continue((volume, this)),
+            Ok(Ending::Closed) => {
+                drop(volume);
+                close_gently(this.stream).await;
+                ControlFlow::Break(Ok(()))
+            }
+            Err(hangup) => {
+                // First, so that a client which connects again at once finds its disk free.
+                drop(volume);
+                ControlFlow::Break(Err(hangup))
+            }
+        }
+    }
+
+    async fn transmit(&mut self, volume: &impl Volume) -> Result<Ending, Hangup> {
+        let Self { resources, stream, socket, export, agreement, last_reply, dismissal, size_told, .. } =
+            self;
         stream.register_here()?;
         let neighbourhood = resources.neighbourhood();
-        let account = resources.budget.account_for(&export);
-        tokio::select! {
-            biased;
-            _ = &mut dismissal => return Err(Hangup::NoRoom),
-            sent = last_reply.send(&mut stream) => sent?,
+        let account = resources.budget.account_for(export);
+        if let Some(last_reply) = last_reply.take() {
+            tokio::select! {
+                biased;
+                _ = &mut *dismissal => return Err(Hangup::NoRoom),
+                sent = last_reply.send(stream) => sent?,
+            }
         }
+        let terms = (*agreement, *size_told.get_or_insert(volume.info().size));
         let spool =
             Spool::new(resources.spool_directory.clone(), Account::new(resources.spool_budget.clone()));
         let memory = (Inbox::new(neighbourhood.spare.clone()), account, spool, resources.read_spools.clone());
         tokio::select! {
             biased;
-            end = transmit(&mut stream, volume, agreement, memory, socket, dismissal, resources.polling) => end?,
-            () = until_silent(socket) => return Err(Hangup::Silent),
+            end = transmit(stream, volume, terms, memory, *socket, dismissal, resources.polling) => end,
+            () = until_silent(*socket) => Err(Hangup::Silent),
         }
-        close_gently(stream).await;
-        Ok(())
     }
 }
 

@@ -110,6 +110,10 @@ impl Inbox {
         std::mem::replace(&mut self.buffer, empty)
     }
 
+    pub fn is_empty(&self) -> bool {
+        self.unread().is_empty()
+    }
+
     fn unread(&self) -> &[u8] {
         &self.buffer[self.consumed..]
     }

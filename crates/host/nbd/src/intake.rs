@@ -34,6 +34,8 @@ pub struct Load {
     pub is_wanted: bool,
     /// The connection is draining its backlog.
     pub drain: Option<Refusal>,
+    /// The connection is to stop between requests, with nothing more read.
+    pub is_pausing: bool,
 }
 
 /// A piece with a write's payload, or with the reason to refuse it.
@@ -43,6 +45,7 @@ pub enum Next {
     Piece(Arrival),
     /// Nothing more can start until a piece finishes or a reply is sent.
     Full,
+    Paused,
     Closed,
 }
 
@@ -128,6 +131,10 @@ impl Intake {
         current.map(|current| current.request.command)
     }
 
+    pub fn is_fenced(&self) -> bool {
+        self.fenced
+    }
+
     /// Refuses every later request.
     pub fn fence(&mut self) {
         self.fenced = true;
@@ -143,6 +150,9 @@ impl Intake {
     ) -> Poll<Result<Next, Hangup>> {
         self.current.take_if(|current| current.is_abandoned(self.agreement));
         while self.current.is_none() && !self.closed {
+            if load.is_pausing && self.inbox.is_empty() && self.to_drop.is_none() {
+                return Poll::Ready(Ok(Next::Paused));
+            }
             if let Some(to_drop) = &mut self.to_drop {
                 ready!(self.inbox.poll_skip(cx, stream, to_drop))?;
             }

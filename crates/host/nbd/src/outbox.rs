@@ -194,6 +194,10 @@ impl Outbox {
         self.early_bytes_left() == 0
     }
 
+    pub fn has_sent_early_bytes(&self) -> bool {
+        self.early_bytes > 0
+    }
+
     pub fn early_bytes_left(&self) -> usize {
         size_of_val(&SIMPLE_REPLY_MAGIC) - self.early_bytes
     }

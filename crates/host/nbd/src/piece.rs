@@ -43,8 +43,8 @@ pub struct Finished {
 }
 
 /// What the pieces of one connection have in common.
-pub struct Workshop<V> {
-    pub volume: V,
+pub struct Workshop<'a, V> {
+    pub volume: &'a V,
     pub contexts: Contexts,
     pub is_relays: bool,
     /// Each piece holds the one that was here when it began, so that those which are slow can be noticed.
@@ -70,7 +70,7 @@ impl Piece {
     }
 
     /// `input` is a write's payload, or the reason to refuse the request.
-    pub async fn run(self, workshop: &Workshop<impl Volume>, input: Result<Bytes, Failure>) -> Finished {
+    pub async fn run(self, workshop: &Workshop<'_, impl Volume>, input: Result<Bytes, Failure>) -> Finished {
         let Workshop { volume, outage, unbegun, .. } = workshop;
         unbegun.update(|count| count - 1);
         let _cohort = workshop.cohort.borrow().clone();
@@ -122,7 +122,7 @@ impl Piece {
     }
 
     /// Where the rest of its request is to be held, if it is the first piece of a long read with a simple reply.
-    fn spools<'a, V>(&self, workshop: &'a Workshop<V>) -> Option<&'a ReadSpools> {
+    fn spools<'a, V>(&self, workshop: &'a Workshop<'_, V>) -> Option<&'a ReadSpools> {
         let is_first_of_several = self.verdict.is_some() && self.offset == self.request.offset;
         workshop.read_spools.as_ref().filter(|_| self.request.command == Command::Read && is_first_of_several)
     }
@@ -130,7 +130,7 @@ impl Piece {
     /// Its own bytes are read last, so that it never holds more than it has paid for.
     async fn read_whole(
         &self,
-        workshop: &Workshop<impl Volume>,
+        workshop: &Workshop<'_, impl Volume>,
         spools: &ReadSpools,
     ) -> Result<Vec<Bytes>, Failure> {
         let (rest, step) = (self.rest(), self.length.next_multiple_of(BLOCK_SIZE as usize));
@@ -150,7 +150,7 @@ impl Piece {
 
     async fn attempt(
         &self,
-        workshop: &Workshop<impl Volume>,
+        workshop: &Workshop<'_, impl Volume>,
         input: Result<Bytes, Failure>,
     ) -> Result<Vec<Bytes>, Failure> {
         let outage = &workshop.outage;
@@ -168,7 +168,7 @@ impl Piece {
 
     async fn execute(
         &self,
-        Workshop { volume, contexts, .. }: &Workshop<impl Volume>,
+        Workshop { volume, contexts, .. }: &Workshop<'_, impl Volume>,
         input: Result<Bytes, Failure>,
     ) -> Result<Vec<Bytes>, Failure> {
         let payload = input?;
@@ -186,7 +186,7 @@ impl Piece {
                 );
                 return Ok(parts);
             }
-            Command::BlockStatus => return Ok(contexts.describe(volume, request).await?),
+            Command::BlockStatus => return Ok(contexts.describe(*volume, request).await?),
             Command::Write => volume.write(*offset, payload).await?,
             Command::Trim | Command::WriteZeroes => volume.zero(*offset, request.length.into()).await?,
             Command::Flush => volume.flush().await?,

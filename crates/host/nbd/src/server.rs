@@ -301,18 +301,23 @@ impl<E: Exports> Server<E> {
         self.transmitting.borrow_mut().insert(seat.id, sender);
         debug!(export = loggable(&export), "an NBD client connected");
         let resources = self.resources.clone();
-        let handoff = Handoff { resources, stream, socket, export, agreement, last_reply, dismissal };
-        let serve = async move |volume| {
-            // The other thread may go on for a moment after this one has dropped the connection.
-            let _evidence = evidence;
-            handoff.serve(volume).await
+        let (last_reply, size_told, _evidence) = (Some(last_reply), None, evidence);
+        let handoff = Handoff {
+            resources,
+            stream,
+            socket,
+            export,
+            agreement,
+            last_reply,
+            size_told,
+            dismissal,
+            _evidence,
         };
         let withdrawal = volume.withdrawal();
         tokio::select! {
             biased;
             () = withdrawal => Err(Hangup::Refused(kelpie_node_api::Refusal::UrlEnded.into())),
-            // Boxed, or this thread would keep the room for a transmission that runs on another.
-            outcome = volume.on_own_thread(|volume| Box::pin(serve(volume))) => outcome,
+            outcome = volume.follow(handoff, Handoff::serve) => outcome,
         }
     }
 }

@@ -45,15 +45,22 @@ const SIZE_POLL_INTERVAL: Duration = Duration::from_secs(1);
 /// Resolves when the server wants the connection to end.
 pub type Dismissal = oneshot::Receiver<()>;
 
+pub enum Ending {
+    Closed,
+    /// The disk is to move. Nothing has been read that hasn't been answered, so another transmission can go on from here.
+    Paused,
+}
+
+/// `size_told` is what the client takes the disk's size to be.
 pub async fn transmit(
     stream: &mut impl Stream,
-    volume: impl Volume,
-    agreement: Agreement,
+    volume: &impl Volume,
+    (agreement, size_told): (Agreement, u64),
     (inbox, account, spool, read_spools): (Inbox, Account, Spool, ReadSpools),
     socket: Socket,
-    dismissal: Dismissal,
+    dismissal: &mut Dismissal,
     polling: Polling,
-) -> Result<(), Hangup> {
+) -> Result<Ending, Hangup> {
     let workshop = Workshop {
         is_relays: agreement.relay_size.is_some(),
         volume,
@@ -73,7 +80,7 @@ pub async fn transmit(
         next_look: Box::pin(sleep(LOOK_EVERY)),
         full_since: None,
         bypass: Bypass::default(),
-        witness: Witness::new(&workshop.volume, socket),
+        witness: Witness::new(volume, socket),
         workshop: &workshop,
         intake: Intake::new(inbox, agreement),
         running: FuturesUnordered::new(),
@@ -93,11 +100,10 @@ pub async fn transmit(
         }
         connection.turn(cx, Piece::run)
     };
-    let size_at_start = workshop.volume.info().size;
     let watch_growth = async {
         loop {
             workshop.volume.until_asked_to_reconnect().await;
-            is_outgrown.set(workshop.volume.info().size != size_at_start);
+            is_outgrown.set(workshop.volume.info().size != size_told);
         }
     };
     // A turn bounds its own work. Tokio's budget would put off some pieces' first steps, out of order.
@@ -105,13 +111,13 @@ pub async fn transmit(
         biased;
         never = watch_growth => never,
         end = tokio::task::unconstrained(poll_fn(turn)) => if is_outgrown.get() { Err(Hangup::Outgrown) } else { end },
-        () = until_resized(&workshop, agreement.relay_size) => Ok(()),
+        () = until_resized(&workshop, agreement.relay_size) => Ok(Ending::Closed),
     }
 }
 
 /// A relay hears of growth only by a new link. So this waits for a moment at which that is harmless: no request would
 /// begin a long wait again, and the node can open another socket.
-async fn until_resized(workshop: &Workshop<impl Volume>, size_told: Option<u64>) {
+async fn until_resized(workshop: &Workshop<'_, impl Volume>, size_told: Option<u64>) {
     let Some(size_told) = size_told else { return std::future::pending().await };
     let mut slow = Vec::new();
     while workshop.volume.info().size == size_told
@@ -139,7 +145,7 @@ struct Connection<'a, S, V, F> {
     full_since: Option<tokio::time::Instant>,
     bypass: Bypass,
     witness: Witness,
-    workshop: &'a Workshop<V>,
+    workshop: &'a Workshop<'a, V>,
     intake: Intake,
     /// It first polls its futures in the order given, so requests start in the order received.
     running: FuturesUnordered<F>,
@@ -148,7 +154,7 @@ struct Connection<'a, S, V, F> {
     answers: u64,
     account: Account,
     socket: Socket,
-    dismissal: Dismissal,
+    dismissal: &'a mut Dismissal,
     linger: Option<Pin<Box<Sleep>>>,
     for_client: Vigil,
     for_reply: Vigil,
@@ -163,8 +169,8 @@ where
     fn turn(
         &mut self,
         cx: &mut Context<'_>,
-        run: impl Fn(Piece, &'a Workshop<V>, Result<Bytes, Failure>) -> F,
-    ) -> Poll<Result<(), Hangup>> {
+        run: impl Fn(Piece, &'a Workshop<'a, V>, Result<Bytes, Failure>) -> F,
+    ) -> Poll<Result<Ending, Hangup>> {
         if !self.intake.is_closed() && Pin::new(&mut self.dismissal).poll(cx).is_ready() {
             self.intake.close();
         }
@@ -193,16 +199,22 @@ where
             Poll::Ready(Next::Full) => Payload::Blocked,
             _ => Payload::Arriving,
         };
-        self.witness.attend(cx, &self.workshop.volume, &mut self.outbox, payload)?;
+        self.witness.attend(cx, self.workshop.volume, &mut self.outbox, payload)?;
         let all_sent = self.send_replies(cx)?;
         let counts =
             Counts { arrivals: self.input.arrivals(), answers: self.answers, has_read_all: is_starved };
-        self.backlog.note_counts(counts, &self.workshop.volume);
+        self.backlog.note_counts(counts, self.workshop.volume);
 
         self.keep_vigil(cx, some_finished, all_sent);
-        let volume = &self.workshop.volume;
+        let volume = self.workshop.volume;
         match stopped_at {
-            Poll::Ready(Next::Closed) if self.running.is_empty() && all_sent => return Poll::Ready(Ok(())),
+            Poll::Ready(Next::Closed) if self.running.is_empty() && all_sent => {
+                return Poll::Ready(Ok(Ending::Closed));
+            }
+            Poll::Ready(Next::Paused) if self.running.is_empty() && all_sent => match self.is_at_ease() {
+                true => return Poll::Ready(Ok(Ending::Paused)),
+                false => yield_turn(cx),
+            },
             // There is room again, and nothing else would wake the task to use it.
             Poll::Ready(Next::Full) if some_finished || self.account.held() != was_held => yield_turn(cx),
             Poll::Ready(Next::Full)
@@ -220,6 +232,19 @@ where
             _ => {}
         }
         self.poll_linger(cx).map(|()| Err(Hangup::TooSlow))
+    }
+
+    /// Whether it has no state that a new transmission would lack, apart from the requests that are running.
+    fn is_at_ease(&self) -> bool {
+        let is_in_trouble = !self.backlog.is_blank()
+            || self.workshop.outage.timeouts().is_some()
+            || self.last_failure.is_some();
+        let is_challenging = self.witness.is_waiting() || self.outbox.has_sent_early_bytes();
+        self.input.is_empty()
+            && !is_in_trouble
+            && !is_challenging
+            && !self.intake.is_closed()
+            && !self.intake.is_fenced()
     }
 
     /// Whether it is a relay's, and is stuck behind writes that only room on the drives can end.
@@ -294,11 +319,12 @@ where
     fn start_pieces(
         &mut self,
         cx: &mut Context<'_>,
-        run: impl Fn(Piece, &'a Workshop<V>, Result<Bytes, Failure>) -> F,
+        run: impl Fn(Piece, &'a Workshop<'a, V>, Result<Bytes, Failure>) -> F,
     ) -> Result<Poll<Next>, Hangup> {
         let was_running = self.running.len();
         // Refusals end in the turn that starts them.
         let mut is_trying_disk = was_running > 0;
+        let is_pausing = self.workshop.volume.is_asked_to_move(cx.waker()) && self.is_at_ease();
         let stopped_at = loop {
             // Otherwise nothing would show that the disk is back.
             let may_refuse = self.is_refusing && (is_trying_disk || self.backlog.has_just_probed());
@@ -306,14 +332,9 @@ where
                 running: self.running.len() - self.bypass.passed(),
                 is_wanted: self.witness.wants_whole_write() && self.intake.is_between_pieces(),
                 drain: self.backlog.refusal(self.input.queued_since()).filter(|_| may_refuse),
+                is_pausing,
             };
-            match self.intake.poll_next(
-                cx,
-                &mut self.input,
-                &self.workshop.volume,
-                &mut self.account,
-                load,
-            )? {
+            match self.intake.poll_next(cx, &mut self.input, self.workshop.volume, &mut self.account, load)? {
                 Poll::Ready(Next::Piece((piece, input))) => {
                     self.backlog.note_activity(piece.request.command);
                     let may_be_drained = self.backlog.exists() || self.workshop.outage.timeouts().is_some();

@@ -124,6 +124,13 @@ impl Window {
         self.held_back.iter_mut().for_each(|held_back| held_back.note_success(self.answers));
     }
 
+    /// Whether what the client sends next may have waited through an outage.
+    pub fn has_stalled(&self) -> bool {
+        let is_stalled =
+            |it: &HeldBack| !it.stalls.is_empty() || it.last_success.elapsed() >= SERVICE_GAP_MAX;
+        self.held_back.as_ref().is_some_and(|it| is_stalled(it) && !it.has_all_come())
+    }
+
     pub fn note_drained(&mut self) {
         self.held_back = None;
     }

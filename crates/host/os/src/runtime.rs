@@ -151,6 +151,10 @@ impl Runtime for Host {
         None
     }
 
+    fn busy_share(&self) -> f32 {
+        offload::busy_share()
+    }
+
     fn bounds(&self) -> Bounds {
         BOUNDS.get().copied().unwrap_or(Bounds::STANDARD)
     }

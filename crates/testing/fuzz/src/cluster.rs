@@ -56,6 +56,7 @@ async fn start(process: Process, index: usize, requests: Rc<RefCell<Vec<Bytes>>>
         },
         cache_size: 32 << 20,
         gateway_threads: 2,
+        balancing: Default::default(),
         staging: Default::default(),
         slow_request: std::time::Duration::from_millis(50),
         scrub_period: kelpie_node::SCRUB_PERIOD_DEFAULT,

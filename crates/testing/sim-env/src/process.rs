@@ -1,6 +1,6 @@
 //! One run of a program on a machine.
 
-use std::cell::RefCell;
+use std::cell::{Cell, RefCell};
 use std::collections::{BTreeMap, VecDeque};
 use std::pin::Pin;
 use std::rc::Rc;
@@ -34,6 +34,7 @@ pub(crate) struct Running {
     pub inbox: RefCell<VecDeque<Bytes>>,
     pub inbox_filled: Signal,
     halt_reason: RefCell<Option<String>>,
+    busy_share: Cell<f32>,
 }
 
 impl Running {
@@ -88,6 +89,10 @@ impl Runtime for Running {
         // In true time, since the machine's clock may have stopped.
         self.executor().after(wait, move || promise.keep(()));
         Some(delay)
+    }
+
+    fn busy_share(&self) -> f32 {
+        self.busy_share.get()
     }
 
     fn checks_invariants(&self) -> bool {
@@ -168,6 +173,7 @@ impl Process {
             inbox: RefCell::default(),
             inbox_filled: Signal::default(),
             halt_reason: RefCell::default(),
+            busy_share: Cell::new(0.0),
         }))
     }
 
@@ -188,6 +194,11 @@ impl Process {
 
     pub fn rt(&self) -> Rt {
         Rt(self.0.clone())
+    }
+
+    /// What each of its threads finds when it asks how busy it is. Work takes no time here.
+    pub fn set_busy_share(&self, share: f32) {
+        self.0.busy_share.set(share);
     }
 
     pub fn datagrams(&self) -> Rc<dyn Datagrams> {

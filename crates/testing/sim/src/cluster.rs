@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use futures::future::abortable;
 use kelpie_env::{Bounds, Rt};
-use kelpie_node::{Config, DrivesConfig, Node, StagingPolicy, StartError};
+use kelpie_node::{Balancing, Config, DrivesConfig, Node, StagingPolicy, StartError};
 use kelpie_node_api::{
     ClusterCommand, Control, DiskCommand, DriveAction, DriveCommand, Error, Health, Status,
 };
@@ -31,6 +31,7 @@ pub struct Layout {
     pub drives: usize,
     pub cache_size: u64,
     pub gateway_threads: usize,
+    pub balancing: Balancing,
     pub staging: StagingPolicy,
     pub repair_after: Duration,
     pub scrub_period: Duration,
@@ -62,6 +63,7 @@ impl Layout {
             drives: 0,
             cache_size: 8 << 20,
             gateway_threads: usual_gateway_threads(),
+            balancing: Balancing::ByLoad,
             staging: StagingPolicy::default(),
             repair_after: Duration::from_secs(600),
             scrub_period: kelpie_node::SCRUB_PERIOD_DEFAULT,
@@ -331,6 +333,7 @@ impl Cluster {
             },
             cache_size: self.layout.cache_size,
             gateway_threads: self.layout.gateway_threads,
+            balancing: self.layout.balancing,
             staging: self.layout.staging,
             slow_request: Duration::from_secs(1),
             scrub_period: self.layout.scrub_period,

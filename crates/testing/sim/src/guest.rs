@@ -4,30 +4,22 @@ use std::cell::RefCell;
 use std::collections::BTreeMap;
 use std::rc::{Rc, Weak};
 
-use kelpie_node::Handle;
 use kelpie_node_api::{
     Control, Error, Exports, Extent, IoError, Refusal, Relay, Volume, is_reserved, is_url,
 };
-use send_wrapper::SendWrapper;
 
-use crate::Server;
+use crate::{Connection, Server};
 
 /// A connection to a disk or snapshot. Its requests run on its node, and panic if that dies meanwhile.
 #[derive(Clone)]
 pub struct Guest {
     server: Server,
-    handle: Rc<Handle>,
+    handle: Rc<Connection>,
 }
 
 /// The last URL that scripts have opened at one node for each name, and its connection.
 #[derive(Default)]
-pub(crate) struct OpenUrls(RefCell<BTreeMap<String, (String, Weak<Handle>)>>);
-
-/// Stands for a front end that moves to its disk's thread. Simulated threads share a real one, so the handle
-/// itself can be brought back from there.
-pub async fn follow_to_its_thread(opened: Result<Handle, Error>) -> Result<Handle, Error> {
-    Ok(opened?.on_own_thread(async |handle| SendWrapper::new(handle)).await.take())
-}
+pub(crate) struct OpenUrls(RefCell<BTreeMap<String, (String, Weak<Connection>)>>);
 
 impl Server {
     /// The export of a new URL at this node.
@@ -74,24 +66,24 @@ impl Server {
     }
 
     async fn open_export(&self, export: &str) -> Result<Guest, Error> {
-        let export = export.to_owned();
-        let opened = self.call(async move |node| follow_to_its_thread(node.open(&export).await).await).await;
+        let (export, rt) = (export.to_owned(), self.process.rt());
+        let opened = self.call(async move |node| Connection::new(&rt, node.open(&export).await).await).await;
         Ok(Guest { server: self.clone(), handle: Rc::new(opened.expect("the node outlives the opening")?) })
     }
 
     /// # Panics
     /// If the node dies meanwhile.
     pub async fn open_for_relay(&self, export: &str, relay: Relay) -> Result<Guest, Error> {
-        let export = export.to_owned();
+        let (export, rt) = (export.to_owned(), self.process.rt());
         let opened = self
-            .call(async move |node| follow_to_its_thread(node.open_for_relay(&export, relay).await).await)
+            .call(async move |node| Connection::new(&rt, node.open_for_relay(&export, relay).await).await)
             .await;
         Ok(Guest { server: self.clone(), handle: Rc::new(opened.expect("the node outlives the opening")?) })
     }
 }
 
 impl Guest {
-    pub async fn request<F: Future + 'static>(&self, work: impl FnOnce(Rc<Handle>) -> F) -> F::Output {
+    pub async fn request<F: Future + 'static>(&self, work: impl FnOnce(Rc<Connection>) -> F) -> F::Output {
         self.server.call(|_| work(self.handle.clone())).await.expect("the node outlives the request")
     }
 

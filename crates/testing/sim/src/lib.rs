@@ -5,6 +5,7 @@
 //! `Exports` traits, and the checks share no code with them. A broken promise is a panic.
 
 mod cluster;
+mod connection;
 mod guest;
 mod judge;
 mod kinds;
@@ -14,7 +15,8 @@ pub mod storm;
 mod swarm;
 
 pub use cluster::{Cluster, Layout, Member, Server};
-pub use guest::{Guest, follow_to_its_thread};
+pub use connection::{Connection, follow_to_its_thread};
+pub use guest::Guest;
 pub use kinds::{Kind, SWEEP};
 pub use logging::print_logs;
 pub use restores::{Tally, run_seed_with_restores};

@@ -41,7 +41,7 @@ impl Writer {
             state.tail = Tail::after(mark.through());
             state.mark = mark;
         }
-        self.tasks.borrow_mut().push(shared.rt().task(shared.clone().keep_seats_briefed()));
+        self.start_briefing();
         let is_stored = |state: &State| {
             let briefed = state.members.briefed_on(state.roster.stamp);
             must_store.iter().all(|&seat| state.members.bit(seat) & briefed != 0)
@@ -84,7 +84,7 @@ impl Writer {
 
     /// Step 6.
     async fn commit_prefix(&self, records: Vec<(Record, Nodes)>, may_lack_room: bool) -> Result<(), Deposed> {
-        let (shared, rt) = (&self.shared, self.shared.rt());
+        let shared = &self.shared;
         for (record, sources) in records {
             let state = &mut *shared.state.borrow_mut();
             state.tail.push(record, state.members.those(|member| sources.contains(&member.seat.node)));
@@ -93,14 +93,7 @@ impl Writer {
         if may_lack_room && !Box::pin(shared.is_there_room_for_tail()).await {
             shared.trust_receipts();
         }
-        self.tasks.borrow_mut().extend([
-            rt.task(shared.clone().send_new_records()),
-            rt.task(shared.clone().hedge_late_records()),
-            rt.task(shared.clone().hedge_late_rounds()),
-            rt.task(shared.clone().notice_restarts()),
-            rt.task(shared.clone().keep_placed()),
-            rt.task(shared.clone().keep_homes_pointing()),
-        ]);
+        self.start_serving();
         let commit = async {
             self.commit_steadily(self.last()).await?;
             let start = shared.append(RecordKind::Start, Payload::default());
@@ -115,8 +108,25 @@ impl Writer {
         Ok(())
     }
 
+    pub(super) fn start_briefing(&self) {
+        self.tasks.borrow_mut().push(self.shared.rt().task(self.shared.clone().keep_seats_briefed()));
+    }
+
+    /// From here on it sends records, confirms reads and keeps its log in place.
+    pub(super) fn start_serving(&self) {
+        let (shared, rt) = (&self.shared, self.shared.rt());
+        self.tasks.borrow_mut().extend([
+            rt.task(shared.clone().send_new_records()),
+            rt.task(shared.clone().hedge_late_records()),
+            rt.task(shared.clone().hedge_late_rounds()),
+            rt.task(shared.clone().notice_restarts()),
+            rt.task(shared.clone().keep_placed()),
+            rt.task(shared.clone().keep_homes_pointing()),
+        ]);
+    }
+
     /// Trims the log to its newest checkpoint, and gives what is left.
-    fn replay(&self) -> Replay {
+    pub(super) fn replay(&self) -> Replay {
         let newest_checkpoint = self.shared.state.borrow().tail.records().rev().find_map(|record| {
             matches!(record.kind, RecordKind::Checkpoint { .. }).then_some(record.position)
         });

@@ -15,6 +15,7 @@
 //! | `shedding`   | leaves committed records' bodies to the keepers, and recalls them |
 //! | `confirming` | proves to reads that there is no later writer                    |
 //! | `checking`   | finds out whether the members are in reach, and still seated     |
+//! | `packing`    | takes the writer to another thread                               |
 
 mod briefing;
 mod checking;
@@ -26,6 +27,7 @@ mod inherit;
 mod marks;
 mod members;
 mod moving;
+mod packing;
 mod receipts;
 mod room;
 mod shared;
@@ -41,6 +43,7 @@ pub(crate) use confirming::{CONFIRM_TIMEOUT, Question};
 pub(crate) use inherit::Inheritance;
 use kelpie_env::{Task, Wait};
 use kelpie_types::{LogId, Position};
+pub use packing::PackedWriter;
 pub(crate) use shared::Shared;
 use shared::State;
 
@@ -68,7 +71,11 @@ pub struct Writer {
 
 impl Writer {
     pub(crate) fn new(logs: &Logs, log: LogId, generation: Generation, roster: Roster) -> Self {
-        let shared = Shared::new(logs.clone(), log, generation, State::new(roster, &logs.peers().view()));
+        Self::with_state(logs, log, generation, State::new(roster, &logs.peers().view()))
+    }
+
+    fn with_state(logs: &Logs, log: LogId, generation: Generation, state: State) -> Self {
+        let shared = Shared::new(logs.clone(), log, generation, state);
         logs.0.writers.add(log, &shared);
         Self {
             shared,

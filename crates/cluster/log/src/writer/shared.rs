@@ -70,6 +70,8 @@ pub(super) struct State {
     pub refused_for_room: Position,
     pub found_cut_off: bool,
     pub deposed: bool,
+    /// Its generation goes on, on another thread.
+    pub has_moved: bool,
 }
 
 impl Shared {
@@ -178,7 +180,7 @@ impl Shared {
         }
     }
 
-    fn end(&self) {
+    pub(super) fn end(&self) {
         let state = &mut *self.state.borrow_mut();
         state.deposed = true;
         state.commit_waiters.wake_through(u64::MAX);
@@ -190,7 +192,9 @@ impl Shared {
 
     pub(super) fn release(&self) -> impl Future<Output = ()> + use<> {
         self.end();
-        let nodes = self.state.borrow().roster.nodes();
+        let state = self.state.borrow();
+        let nodes = if state.has_moved { Nodes::new() } else { state.roster.nodes() };
+        drop(state);
         self.logs.dismiss(&nodes, Dismiss::Release(self.log, self.generation))
     }
 }
@@ -218,6 +222,7 @@ impl State {
             refused_for_room: Position::ZERO,
             found_cut_off: false,
             deposed: false,
+            has_moved: false,
         }
     }
 

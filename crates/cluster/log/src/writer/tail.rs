@@ -119,6 +119,11 @@ impl Tail {
         }
     }
 
+    /// No answer will be heard about what is on its way.
+    pub fn forget_sending(&mut self) {
+        self.entries.iter_mut().for_each(|entry| entry.sent = 0);
+    }
+
     /// Takes the records that haven't been sent yet, as far as `window` allows.
     pub fn dispatch(&mut self, window: usize) -> RangeInclusive<u64> {
         let first = self.dispatched.next();

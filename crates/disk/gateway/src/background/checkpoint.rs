@@ -14,6 +14,7 @@ use kelpie_types::{BLOCK_SIZE, Change, Content, Position};
 
 use crate::background::sweep::free_early;
 use crate::cache::Vintage;
+use crate::disk::Disk;
 use crate::ownership::inherit::note_lost_writes;
 use crate::ownership::shedding::Turns;
 use crate::session::Session;
@@ -47,9 +48,12 @@ impl Session {
     }
 
     /// Makes checkpoints for as long as the session lasts.
-    pub async fn write_back(&self, gateway: &Gateway) {
-        let mut turns = Turns::default();
+    pub async fn write_back(&self, disk: &Disk) {
+        let (gateway, mut turns) = (&disk.gateway, Turns::default());
         loop {
+            if disk.wants_to_move(self) {
+                disk.offer_to_move(self).await;
+            }
             let prompted = self.signals.checkpoint_due.notified();
             let time = self.state().checkpoint_time(gateway.peers.me(), self.number as u8);
             match time {

@@ -92,7 +92,7 @@ impl Gateway {
                     let size = session.head().size;
                     session.commit_commands().await?;
                     let silent = disk.announce_size(&session, size, true).await;
-                    disk.reconnection_asked.notify();
+                    disk.ask_to_reconnect();
                     disk.is_vacated().await;
                     let why =
                         silent.map(|node| format!("node {node}, where the disk is reserved, doesn't answer"));

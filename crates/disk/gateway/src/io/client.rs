@@ -156,7 +156,7 @@ impl Disk {
             Some((attachment.id, part)),
             "clients share an attachment only by the same right"
         );
-        let client = Client::new(self.clone(), attachment, &session.head());
+        let client = Client::new(self.clone(), attachment, session.head().size);
         // An attachment that is already in the log needs no commit, and may have ended unnoticed.
         let confirmed = session.commit_commands().await.and(session.writer.confirm().await);
         confirmed.map(|()| client).map_err(|_| Setback::Delay)
@@ -188,14 +188,14 @@ impl Disk {
 }
 
 impl Client {
-    fn new(disk: Rc<Disk>, attachment: Rc<Attachment>, meta: &Meta) -> Self {
+    pub(crate) fn new(disk: Rc<Disk>, attachment: Rc<Attachment>, size: u64) -> Self {
         attachment.clients.update(|clients| clients + 1);
         Self {
             id: disk.order.new_client(),
             uncommitted: Uncommitted::default(),
             disk,
             attachment,
-            size: Cell::new(meta.size),
+            size: Cell::new(size),
             relay_writes: Cell::new(0),
             reads: Coalescer::default(),
             prefetch: Prefetch::default(),

@@ -86,12 +86,7 @@ impl Ledgers {
     /// A client is about to join a disk that is in the state `meta`. If that comes from another gateway, nothing here
     /// says what it has spent there, so it brings no burst. A VM that has just been given the disk boots with one.
     pub fn note_arrival(&self, rt: &Rt, me: NodeId, meta: &Meta, url: Option<u64>) {
-        let mut last_urls = self.last_urls.borrow_mut();
-        let own_url = last_urls.remove(&meta.disk);
-        if last_urls.len() == URLS_REMEMBERED {
-            last_urls.pop_first();
-        }
-        last_urls.extend(url.map(|url| (meta.disk, url)));
+        let own_url = self.note_url(meta.disk, url);
         let is_migrating = meta.reservation.as_ref().is_some_and(|held| held.parts.len() > 1);
         let was_elsewhere = match meta.attached {
             Some(attached) => attached.gateway != me,
@@ -100,6 +95,17 @@ impl Ledgers {
         if was_elsewhere && meta.limits != Limits::default() {
             self.open(rt, meta.disk, meta.limits).forfeit_until(rt.now());
         }
+    }
+
+    /// Gives the one before.
+    pub fn note_url(&self, disk: DiskId, url: Option<u64>) -> Option<u64> {
+        let mut last_urls = self.last_urls.borrow_mut();
+        let earlier = last_urls.remove(&disk);
+        if last_urls.len() == URLS_REMEMBERED {
+            last_urls.pop_first();
+        }
+        last_urls.extend(url.map(|url| (disk, url)));
+        earlier
     }
 
     fn open(&self, rt: &Rt, disk: DiskId, limits: Limits) -> Rc<Ledger> {
@@ -114,7 +120,42 @@ impl Ledgers {
     }
 }
 
+/// A [`Ledger`] that is holding nothing back.
+pub(crate) struct PackedLedger {
+    limits: Limits,
+    paid_until: [Instant; 2],
+    refilled_at: Instant,
+}
+
+impl PackedLedger {
+    /// It replaces whatever this shard remembers of the disk.
+    pub fn unpack(self, rt: &Rt, ledgers: &Ledgers, disk: DiskId) -> Meter {
+        let ledger = Ledger::new(rt, self.limits);
+        ledger.requests.forfeit_until(self.paid_until[0]);
+        ledger.bytes.forfeit_until(self.paid_until[1]);
+        ledger.refilled_at.set(self.refilled_at);
+        ledgers.open.borrow_mut().remove(&disk);
+        if self.limits != Limits::default() {
+            ledgers.open.borrow_mut().insert(disk, ledger.clone());
+        }
+        Meter { rt: rt.clone(), ledger: ledger.into() }
+    }
+}
+
 impl Meter {
+    pub fn is_holding_back(&self) -> bool {
+        self.ledger.borrow().is_holding_back(self.rt.now())
+    }
+
+    pub fn pack(&self) -> PackedLedger {
+        let Ledger { limits, requests, bytes, refilled_at, .. } = &**self.ledger.borrow();
+        PackedLedger {
+            limits: *limits,
+            paid_until: [requests, bytes].map(Pacer::paid_until),
+            refilled_at: refilled_at.get(),
+        }
+    }
+
     pub fn new(rt: &Rt) -> Self {
         Self { rt: rt.clone(), ledger: Ledger::new(rt, Limits::default()).into() }
     }

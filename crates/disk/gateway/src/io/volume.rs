@@ -17,12 +17,14 @@ use kelpie_node_api::{
     Extent, Histogram, IoError, OutagePolicy, PATIENCE, REQUEST_SIZE_MAX, Traffic, Volume, VolumeInfo,
 };
 
+use crate::disk::Disk;
 use crate::io::client::Client;
 use crate::io::deadlines::Deadlines;
 use crate::io::image::{BLOCK, blocks_of, extents};
 use crate::io::meter::Demand;
 use crate::io::read::Asker;
 use crate::io::write::Data;
+use crate::ownership::attachment::Attachment;
 use crate::snapshot::OpenSnapshot;
 use crate::url::Url;
 use crate::{Gateway, timeouts};
@@ -41,7 +43,32 @@ enum Target {
     Snapshot(OpenSnapshot),
 }
 
+/// A live one that has no request under way, on its way to another thread.
+pub(crate) struct PackedDirect {
+    size: u64,
+    relay_writes: u64,
+    outage: OutagePolicy,
+}
+
+impl PackedDirect {
+    pub fn unpack(self, disk: Rc<Disk>, attachment: Rc<Attachment>) -> Direct {
+        let (gateway, client) = (disk.gateway.clone(), Client::new(disk, attachment, self.size));
+        client.relay_writes.set(self.relay_writes);
+        Direct::live(gateway, client, self.outage)
+    }
+}
+
 impl Direct {
+    /// `None` unless it is a client of this attachment.
+    pub fn pack(&self, attachment: &Rc<Attachment>) -> Option<PackedDirect> {
+        let client = self.client().ok().filter(|client| Rc::ptr_eq(&client.attachment, attachment))?;
+        Some(PackedDirect {
+            size: client.size(),
+            relay_writes: client.relay_writes.get(),
+            outage: self.outage,
+        })
+    }
+
     pub fn live(gateway: Rc<Gateway>, client: Client, outage: OutagePolicy) -> Self {
         Self::new(gateway, Target::Live(client), outage)
     }

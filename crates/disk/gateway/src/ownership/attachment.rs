@@ -3,8 +3,10 @@
 use std::cell::Cell;
 
 use kelpie_env::{Instant, Rt};
+use kelpie_types::DiskId;
 
-use crate::io::meter::Meter;
+use crate::Gateway;
+use crate::io::meter::{Meter, PackedLedger};
 
 /// The log has changes in the order of their serials. The gaps are for trims that pass withheld writes.
 const SERIAL_STEP: u64 = 1 << 16;
@@ -24,6 +26,31 @@ pub(crate) struct Attachment {
     pub meter: Meter,
 }
 
+/// One that has no request under way, on its way to another thread.
+pub(crate) struct PackedAttachment {
+    id: u64,
+    name: String,
+    surprised_at: Option<Instant>,
+    serial: u64,
+    ledger: PackedLedger,
+}
+
+impl PackedAttachment {
+    pub fn unpack(self, gateway: &Gateway, disk: DiskId) -> Attachment {
+        Attachment {
+            id: self.id,
+            name: self.name,
+            fenced: Cell::new(false),
+            surprised_at: Cell::new(self.surprised_at),
+            clients: Cell::new(0),
+            awaited_writes: Cell::new(0),
+            last_survivor: Cell::new(None),
+            serial: Cell::new(self.serial),
+            meter: self.ledger.unpack(gateway.rt(), &gateway.ledgers, disk),
+        }
+    }
+}
+
 impl Attachment {
     pub fn new(rt: &Rt, name: &str) -> Self {
         Self {
@@ -36,6 +63,17 @@ impl Attachment {
             last_survivor: Cell::new(None),
             serial: Cell::new(0),
             meter: Meter::new(rt),
+        }
+    }
+
+    pub fn pack(&self) -> PackedAttachment {
+        assert_eq!(self.awaited_writes.get(), 0, "no write is under way");
+        PackedAttachment {
+            id: self.id,
+            name: self.name.clone(),
+            surprised_at: self.surprised_at.get(),
+            serial: self.serial.get(),
+            ledger: self.meter.pack(),
         }
     }
 

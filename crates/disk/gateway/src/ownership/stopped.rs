@@ -42,7 +42,7 @@ impl Contents {
         }
     }
 
-    fn decode(disk: DiskId, meta: Meta, replay: Replay, rt: &Rt) -> Result<Self, Unreplayable> {
+    pub fn decode(disk: DiskId, meta: Meta, replay: Replay, rt: &Rt) -> Result<Self, Unreplayable> {
         if broken(Rule::MisreadDiskLogs) || meta.disk != disk || !meta.is_possible_at(replay.through) {
             return Err(Unreplayable::ImpossibleCheckpoint);
         }

@@ -74,7 +74,7 @@ impl Disk {
         if was_busy && (takeover == Takeover::Ordinary || self.live_session().is_some()) {
             return self.live_session().ok_or(self.last_failure.get());
         }
-        if self.gateway.stopping.get() && self.attachment().is_none() {
+        if (self.gateway.stopping.get() && self.attachment().is_none()) || self.relocation.has_left.get() {
             return Err(TakeoverError::Unavailable);
         }
         let session = Box::pin(self.begin_session(takeover)).await?;
@@ -138,8 +138,8 @@ impl Disk {
     }
 
     /// A session's background work, and what follows its end.
-    async fn run(self: Rc<Self>, session: Rc<Session>) {
-        let work = race(Box::pin(session.write_back(&self.gateway)), Box::pin(session.sweep(&self.gateway)));
+    pub(crate) async fn run(self: Rc<Self>, session: Rc<Session>) {
+        let work = race(Box::pin(session.write_back(&self)), Box::pin(session.sweep(&self.gateway)));
         let ending = race(Box::pin(self.do_chores(&session)), self.until_idle(&session));
         let work = race(work, Box::pin(session.recover_holds(&self.gateway)));
         let work = race(work, Box::pin(session.merge_layers(&self.gateway)));

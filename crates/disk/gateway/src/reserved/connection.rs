@@ -12,7 +12,7 @@ use kelpie_node_api::{Error, Extent, IoError, OutagePolicy, REQUEST_SIZE_MAX, Re
 use kelpie_types::NodeId;
 
 use super::Pass;
-use super::router::{Local, Need, Route, Router};
+use super::router::{Local, Need, PackedRouter, Route, Router};
 use crate::disk::Disk;
 use crate::io::write::Data;
 use crate::ownership::attachment::Attachment;
@@ -23,15 +23,41 @@ pub(crate) struct Connection {
     keeps_old_serial: bool,
 }
 
+pub(crate) struct PackedConnection {
+    router: PackedRouter,
+    keeps_old_serial: bool,
+}
+
+impl PackedConnection {
+    pub fn unpack(self, disk: Rc<Disk>, attachment: Rc<Attachment>) -> Connection {
+        Connection::with_router(self.router.unpack(disk, attachment), self.keeps_old_serial)
+    }
+}
+
 impl Connection {
     pub(super) fn new(disk: Rc<Disk>, pass: Pass, meta: &Meta) -> Self {
+        Self::with_router(Router::new(disk, pass, meta), meta.old_devices.has_served())
+    }
+
+    fn with_router(router: Router, keeps_old_serial: bool) -> Self {
         assert!(
-            disk.connection(|other| other.token == pass.token).is_none(),
+            router.disk.connection(|other| other.token == router.pass.token).is_none(),
             "an export has one connection at a node"
         );
-        let router = Rc::new(Router::new(disk.clone(), pass, meta));
-        disk.connections.borrow_mut().push(Rc::downgrade(&router));
-        Self { router, keeps_old_serial: meta.old_devices.has_served() }
+        let router = Rc::new(router);
+        router.disk.connections.borrow_mut().push(Rc::downgrade(&router));
+        Self { router, keeps_old_serial }
+    }
+
+    pub fn disk(&self) -> &Rc<Disk> {
+        &self.router.disk
+    }
+
+    pub fn pack(&self, attachment: &Rc<Attachment>) -> Option<PackedConnection> {
+        Some(PackedConnection {
+            router: self.router.pack(attachment)?,
+            keeps_old_serial: self.keeps_old_serial,
+        })
     }
 
     /// Takes the log now, so that the first request needn't wait for it. But a migration's destination

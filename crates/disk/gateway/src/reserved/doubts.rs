@@ -38,7 +38,31 @@ impl Drop for Waiter<'_> {
     }
 }
 
+/// Those of a connection that has no write under way.
+pub(super) struct PackedDoubts {
+    raised: u64,
+    standing: VecDeque<(u64, Range<u64>)>,
+    dispelled: Option<u64>,
+}
+
+impl PackedDoubts {
+    pub fn unpack(self) -> Doubts {
+        let Self { raised, standing, dispelled } = self;
+        Doubts {
+            raised: raised.into(),
+            standing: standing.into(),
+            dispelled: dispelled.into(),
+            ..Doubts::default()
+        }
+    }
+}
+
 impl Doubts {
+    pub fn pack(&self) -> PackedDoubts {
+        let standing = self.standing.borrow().clone();
+        PackedDoubts { raised: self.raised.get(), standing, dispelled: self.dispelled.get() }
+    }
+
     pub fn raise(&self, bytes: Range<u64>) {
         self.raised.update(|count| count + 1);
         let mut standing = self.standing.borrow_mut();

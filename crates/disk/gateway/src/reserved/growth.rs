@@ -36,7 +36,7 @@ impl Gateway {
         let Some(router) = disk.connection(|pass| pass.part == news.part) else { return };
         router.note_size(news.size);
         if news.asks_to_reconnect {
-            disk.reconnection_asked.notify();
+            disk.ask_to_reconnect();
         }
     }
 }

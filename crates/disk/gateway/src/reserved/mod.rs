@@ -24,7 +24,7 @@ mod router;
 use std::cell::RefCell;
 use std::rc::{Rc, Weak};
 
-pub(crate) use connection::Connection;
+pub(crate) use connection::{Connection, PackedConnection};
 use kelpie_env::Instant;
 use kelpie_inode::{Action, Meta, Part, RelayChange, RelayRecord, Reservation, Server};
 use kelpie_node_api::{Error, Refusal, Relay, RelayFault, ReservedExport, Token};

@@ -12,10 +12,10 @@ use kelpie_node_api::{Error, IoError, OutagePolicy, PATIENCE, Refusal, Volume};
 use kelpie_types::NodeId;
 
 use super::Pass;
-use super::doubts::Doubts;
+use super::doubts::{Doubts, PackedDoubts};
 use crate::disk::Disk;
 use crate::io::client::Client;
-use crate::io::volume::Direct;
+use crate::io::volume::{Direct, PackedDirect};
 use crate::ownership::attachment::Attachment;
 use crate::{Settle, timeouts};
 
@@ -108,20 +108,80 @@ impl Drop for Local<'_> {
     }
 }
 
+/// What a [`Router`] knows, whichever thread it is on.
+struct Facts {
+    pass: Pass,
+    disk_name: String,
+    outage: OutagePolicy,
+    size: u64,
+    last_writer: u64,
+    relay_writes: u64,
+    moves: u64,
+}
+
+/// An open one that has this node's attachment and no request, on its way to another thread.
+pub(super) struct PackedRouter {
+    facts: Facts,
+    doubts: PackedDoubts,
+    direct: PackedDirect,
+}
+
+impl PackedRouter {
+    pub fn unpack(self, disk: Rc<Disk>, attachment: Rc<Attachment>) -> Router {
+        Router {
+            is_open: Cell::new(true),
+            doubts: self.doubts.unpack(),
+            direct: Some(Rc::new(self.direct.unpack(disk.clone(), attachment.clone()))).into(),
+            attachment: Some(attachment).into(),
+            ..Router::knowing(disk, self.facts)
+        }
+    }
+}
+
 impl Router {
     pub(super) fn new(disk: Rc<Disk>, pass: Pass, meta: &Meta) -> Self {
         let reservation = meta.reservation.as_ref().expect("the pass was made from this state");
-        Self {
-            disk,
+        let facts = Facts {
             pass,
             disk_name: reservation.disk_name.clone(),
             outage: reservation.outage.into(),
-            size: Cell::new(meta.size),
+            size: meta.size,
+            last_writer: meta.last_writer(),
+            relay_writes: meta.guests.relay_writes,
+            moves: reservation.moves,
+        };
+        Self::knowing(disk, facts)
+    }
+
+    /// `None` unless it serves through this attachment, and is at rest.
+    pub(super) fn pack(&self, attachment: &Rc<Attachment>) -> Option<PackedRouter> {
+        let is_at_rest = self.under_way.get() == 0 && !self.has_queue() && !self.is_handing_over.get();
+        let direct =
+            self.direct.borrow().as_ref().filter(|_| is_at_rest && !self.has_ended())?.pack(attachment)?;
+        let facts = Facts {
+            pass: self.pass,
+            disk_name: self.disk_name.clone(),
+            outage: self.outage,
+            size: self.size(),
+            last_writer: self.last_writer.get(),
+            relay_writes: self.relay_writes.get(),
+            moves: self.moves.get(),
+        };
+        Some(PackedRouter { facts, doubts: self.doubts.pack(), direct })
+    }
+
+    fn knowing(disk: Rc<Disk>, facts: Facts) -> Self {
+        Self {
+            disk,
+            pass: facts.pass,
+            disk_name: facts.disk_name,
+            outage: facts.outage,
+            size: Cell::new(facts.size),
             is_open: Cell::new(false),
-            last_writer: Cell::new(meta.last_writer()),
-            relay_writes: Cell::new(meta.guests.relay_writes),
+            last_writer: Cell::new(facts.last_writer),
+            relay_writes: Cell::new(facts.relay_writes),
             doubts: Doubts::default(),
-            moves: Cell::new(reservation.moves),
+            moves: Cell::new(facts.moves),
             direct: RefCell::default(),
             attachment: RefCell::default(),
             writer: Cell::new(None),

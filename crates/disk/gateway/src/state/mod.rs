@@ -49,6 +49,7 @@ use provisional::Provisional;
 pub(crate) use rollback::NOW;
 pub(crate) use shortage::AMPLE_SPACE;
 use shortage::Shortage;
+pub(crate) use staged::PackedStagings;
 use staged::StagedWrites;
 pub(crate) use surcharge::whole_slots_trimmed;
 use tail::Tail;

@@ -35,6 +35,12 @@ pub(crate) struct Spent {
     pub stand_ins: Vec<NodeId>,
 }
 
+/// What the log doesn't say of them, for a session that goes on from the same committed position.
+pub(crate) struct PackedStagings {
+    next_birth: Position,
+    spent: Vec<Spent>,
+}
+
 impl StagedWrites {
     pub fn new(rt: &Rt) -> Self {
         let (open, next_birth, pointed_to, spent) = Default::default();
@@ -104,6 +110,16 @@ impl DiskState {
         if self.staged.is_due() {
             self.signals.checkpoint_due.notify();
         }
+    }
+
+    pub fn pack_stagings(&mut self) -> PackedStagings {
+        assert!(self.staged.open.is_empty(), "no write is under way");
+        PackedStagings { next_birth: self.staged.next_birth, spent: std::mem::take(&mut self.staged.spent) }
+    }
+
+    /// They include the objects that the replay has found.
+    pub fn unpack_stagings(&mut self, PackedStagings { next_birth, spent }: PackedStagings) {
+        (self.staged.next_birth, self.staged.spent) = (next_birth, spent);
     }
 
     /// Of the pointers in the tail.

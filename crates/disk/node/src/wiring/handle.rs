@@ -1,10 +1,13 @@
 //! An open export, as the thread that asked for it holds it.
 //!
 //! A disk is served by one of the gateway's threads. A guest's connection or a transfer moves there, and pays nothing
-//! for that afterwards. A diff stays where it is, and sends each of its requests across.
+//! for that afterwards. A guest's also follows its disk to other threads. A diff stays where it is, and sends each of its requests across.
 
 use std::cell::RefCell;
+use std::ops::ControlFlow;
 use std::rc::Rc;
+use std::sync::Arc;
+use std::task::Waker;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -15,13 +18,16 @@ use kelpie_node_api::{
 };
 use tokio::sync::watch;
 
+use crate::wiring::shards::Routes;
+
 type Served = Rc<kelpie_gateway::Handle>;
 
 pub struct Handle(Place, Terms);
 
-/// What a tool's connection counts against, and what ends it.
-#[derive(Default)]
+/// What it keeps from thread to thread.
 struct Terms {
+    routes: Arc<Routes>,
+    /// What a tool's connection counts against, and what ends it.
     share: Option<Share>,
     withdrawal: Option<watch::Receiver<()>>,
 }
@@ -68,18 +74,6 @@ impl Proxy {
 
 const MOVED: &str = "moving a proxy consumes it";
 
-impl From<kelpie_gateway::Handle> for Handle {
-    fn from(handle: kelpie_gateway::Handle) -> Self {
-        Self(Place::Here(Rc::new(handle)), Terms::default())
-    }
-}
-
-impl From<Proxy> for Handle {
-    fn from(proxy: Proxy) -> Self {
-        Self(Place::Elsewhere(proxy), Terms::default())
-    }
-}
-
 /// What the handle says, or said when it was opened.
 macro_rules! fact {
     ($handle:expr, $name:ident) => {
@@ -103,6 +97,30 @@ macro_rules! request {
 }
 
 impl Handle {
+    pub(super) fn on_this_thread(handle: kelpie_gateway::Handle, routes: Arc<Routes>) -> Self {
+        Self(Place::Here(Rc::new(handle)), Terms { routes, share: None, withdrawal: None })
+    }
+
+    pub(super) fn elsewhere(proxy: Proxy, routes: Arc<Routes>) -> Self {
+        Self(Place::Elsewhere(proxy), Terms { routes, share: None, withdrawal: None })
+    }
+
+    /// Runs `job` here until it ends, or the disk has moved.
+    async fn stay<S, T, F>(mut self, mut state: S, job: fn(Self, S) -> F) -> ControlFlow<T, (Proxy, Terms, S)>
+    where
+        F: Future<Output = ControlFlow<T, (Self, S)>>,
+    {
+        loop {
+            // Boxed, or the thread that opened the disk would keep the room for a job that runs on another.
+            (self, state) = Box::pin(job(self, state)).await?;
+            if let Some(disk) = self.here().and_then(|served| served.depart()) {
+                let Self(departed, terms) = self;
+                drop(departed);
+                return ControlFlow::Continue((terms.routes.claim(disk).await, terms, state));
+            }
+        }
+    }
+
     pub(crate) fn holding(mut self, share: Share) -> Self {
         self.1.share = Some(share);
         self
@@ -187,6 +205,28 @@ impl Volume for Handle {
             Self(Place::Here(_), _) => job(self).await,
             Self(Place::Elsewhere(proxy), terms) => {
                 proxy.served.ask(|served| job(Self(Place::Here(served.take().expect(MOVED)), terms))).await
+            }
+        }
+    }
+
+    fn is_asked_to_move(&self, waker: &Waker) -> bool {
+        self.here().is_some_and(|served| served.is_asked_to_move(waker))
+    }
+
+    async fn follow<S: Send + 'static, T: Send + 'static, F>(
+        mut self,
+        mut state: S,
+        job: fn(Self, S) -> F,
+    ) -> T
+    where
+        F: Future<Output = ControlFlow<T, (Self, S)>> + 'static,
+    {
+        loop {
+            match self.on_own_thread(move |here| here.stay(state, job)).await {
+                ControlFlow::Break(outcome) => return outcome,
+                ControlFlow::Continue((proxy, terms, paused)) => {
+                    (self, state) = (Self(Place::Elsewhere(proxy), terms), paused)
+                }
             }
         }
     }

@@ -7,6 +7,7 @@
 
 use std::cell::Cell;
 use std::collections::BTreeMap;
+use std::future::ready;
 use std::rc::Rc;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
@@ -15,10 +16,10 @@ use futures::FutureExt;
 use futures::future::join_all;
 use kelpie_catalog::Catalog;
 use kelpie_env::{Local, Mailbox, Remote, Role, Thread, Threads};
-use kelpie_gateway::{Common, Gateway, NodeServices};
+use kelpie_gateway::{Common, Gateway, NodeServices, Pin};
 use kelpie_log::{Logs, Permits};
 use kelpie_node_api::{DiskSummary, Error, ReservedExport};
-use kelpie_peers::{Peers, Sibling};
+use kelpie_peers::{DiskThread, Peers, Sibling};
 use kelpie_types::{DiskId, Life};
 use tokio::sync::mpsc;
 
@@ -34,7 +35,7 @@ pub(crate) struct Shards {
     are_stopping: Cell<bool>,
 }
 
-struct Routes {
+pub(super) struct Routes {
     common: Arc<Common>,
     by_shard: Vec<Route>,
     to_start: mpsc::UnboundedSender<usize>,
@@ -70,14 +71,18 @@ struct Start {
 }
 
 impl Routes {
-    /// The way to a disk's shard, unless that is `from`.
-    fn to(&self, disk: DiskId, from: usize) -> Option<&Route> {
-        let shard = Some(self.common.sharding.shard_of(disk)).filter(|&shard| shard != from)?;
+    fn to(&self, &Pin { shard, .. }: &Pin) -> &Route {
         let route = &self.by_shard[shard];
         if !route.is_started.swap(true, SeqCst) {
             let _ = self.to_start.send(shard);
         }
-        Some(route)
+        route
+    }
+
+    /// For a handle that has departed. The new one is dropped if the future is.
+    pub fn claim(&self, disk: DiskId) -> impl Future<Output = Proxy> + use<> {
+        let job = move |gateway: Rc<Gateway>| ready(Proxy::new(gateway.peers().rt(), gateway.claim(disk)));
+        self.to(&self.common.sharding.pin(disk)).ask(job)
     }
 
     /// To be called on the shard's thread.
@@ -88,7 +93,15 @@ impl Routes {
         Mailboxes(for_gateway, for_peers): Mailboxes,
     ) {
         let peers = gateway.peers().clone();
-        peers.route_disks(move |disk| Some(self.to(disk, shard)?.peers.clone()));
+        let here = Rc::downgrade(&gateway);
+        peers.route_disks(move |disk| {
+            let pin = self.common.sharding.pin(disk);
+            if pin.shard != shard {
+                return DiskThread::Other(self.to(&pin).peers.clone());
+            }
+            here.upgrade().inspect(Gateway::receive_disks);
+            DiskThread::This(Box::new(pin))
+        });
         for_gateway.serve(peers.rt(), gateway);
         for_peers.serve(peers.rt(), Rc::new(peers.clone()));
     }
@@ -119,10 +132,23 @@ impl Shards {
     where
         F: Future<Output: Send> + 'static,
     {
-        match self.routes.to(disk, 0) {
-            None => Box::pin(job(self.first.clone())).await,
-            Some(route) => route.ask(job).await,
+        self.under(self.common().sharding.pin(disk), job).await
+    }
+
+    /// The job has the pin, since it may go on for a moment after its caller has been dropped.
+    async fn under<F>(&self, pin: Pin, job: impl FnOnce(Rc<Gateway>) -> F + Send + 'static) -> F::Output
+    where
+        F: Future<Output: Send> + 'static,
+    {
+        if pin.shard == 0 {
+            return Box::pin(job(self.first())).await;
         }
+        self.routes.to(&pin).ask(move |gateway| job(gateway).inspect(move |_| drop(pin))).await
+    }
+
+    fn first(&self) -> Rc<Gateway> {
+        self.first.receive_disks();
+        self.first.clone()
     }
 
     pub async fn open<F>(
@@ -133,12 +159,14 @@ impl Shards {
     where
         F: Future<Output = Result<kelpie_gateway::Handle, Error>> + 'static,
     {
-        let Some(route) = self.routes.to(disk, 0) else {
-            return Box::pin(open(self.first.clone())).await.map(Handle::from);
+        let (pin, routes) = (self.common().sharding.pin(disk), self.routes.clone());
+        if pin.shard == 0 {
+            return Ok(Handle::on_this_thread(Box::pin(open(self.first())).await?, routes));
+        }
+        let job = async |gateway: Rc<Gateway>| {
+            Ok::<_, Error>(Proxy::new(gateway.peers().rt(), open(gateway.clone()).await?))
         };
-        let job =
-            async |gateway: Rc<Gateway>| Ok(Proxy::new(gateway.peers().rt(), open(gateway.clone()).await?));
-        route.ask(job).await.map(Handle::from)
+        Ok(Handle::elsewhere(self.under(pin, job).await?, routes))
     }
 
     /// What `look` finds on each shard that has been started. They are looked at at different moments.
@@ -146,11 +174,12 @@ impl Shards {
         &self,
         look: impl FnOnce(&Gateway) -> T + Clone + Send + 'static,
     ) -> Vec<T> {
-        self.on_each(|gateway| std::future::ready(look(&gateway))).await
+        self.on_each(|gateway| ready(look(&gateway))).await
     }
 
     /// Takes `total` from one started shard to the next, for each to add to it.
     pub async fn fold<T: Send + 'static>(&self, mut total: T, add: fn(&mut T, &Gateway)) -> T {
+        let _standstill = self.common().sharding.standstill();
         for route in self.others() {
             let visit = async move |gateway: Rc<Gateway>| {
                 add(&mut total, &gateway);
@@ -158,7 +187,7 @@ impl Shards {
             };
             total = route.ask(visit).await;
         }
-        add(&mut total, &self.first);
+        add(&mut total, &self.first());
         total
     }
 
@@ -166,8 +195,9 @@ impl Shards {
     where
         F: Future<Output: Send> + 'static,
     {
+        let _standstill = self.common().sharding.standstill();
         let others = self.others().map(|route| route.ask(job.clone()).right_future());
-        join_all(std::iter::once(job.clone()(self.first.clone()).left_future()).chain(others)).await
+        join_all(std::iter::once(job.clone()(self.first()).left_future()).chain(others)).await
     }
 
     /// Returns once each shard that has had a request since the last call has had a turn. Idle ones aren't woken.
@@ -178,6 +208,8 @@ impl Shards {
     }
 
     fn others(&self) -> impl Iterator<Item = &Route> {
+        // A disk may be on its way to one that nobody has called yet.
+        self.common().sharding.destinations().iter().for_each(|pin| _ = self.routes.to(pin));
         self.routes.by_shard[1..].iter().filter(|route| route.is_started.load(SeqCst))
     }
 
@@ -198,12 +230,14 @@ impl Shards {
 }
 
 impl Route {
-    fn ask<F>(&self, job: impl FnOnce(Rc<Gateway>) -> F + Send + 'static) -> impl Future<Output = F::Output>
+    fn ask<F, J>(&self, job: J) -> impl Future<Output = F::Output> + use<F, J>
     where
+        J: FnOnce(Rc<Gateway>) -> F + Send + 'static,
         F: Future<Output: Send> + 'static,
     {
         self.gateway.ask(|gateway| {
             gateway.peers().catch_up();
+            gateway.receive_disks();
             job(gateway)
         })
     }

@@ -67,6 +67,7 @@ impl Display for Page {
             ("scrub_finished_timestamp_seconds", m.scrub.last_finished.unwrap_or(0), "When a round last ended."),
             ("checked_bytes_total", m.checked_bytes, "Bytes read from this node's drives for `kelpie check`."),
             ("staged_bytes_total", m.staged_bytes, "Bytes written straight to their holders, past the log."),
+            ("relocations_total", m.relocations, "Moves of disks between the gateway's threads."),
             ("hedged_stagings_total", m.hedged_stagings, "Times that a stand-in was asked, as a holder was late."),
             ("throttled_writes_total", m.throttled_writes, "Writes that waited for write-back to make room."),
             ("checkpoint_bytes_total", m.checkpoint_bytes, "One copy of the checkpoints and inode pages written."),

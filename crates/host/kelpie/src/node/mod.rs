@@ -252,6 +252,7 @@ fn config(settings: &Settings, front_ends: &FrontEnds) -> Config {
         },
         cache_size: settings.cache_size,
         gateway_threads: settings.gateway_threads,
+        balancing: crate::environment::balancing(),
         staging: settings.staging,
         slow_request: settings.slow_request,
         scrub_period: settings.scrub_period,

@@ -8,11 +8,11 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use kelpie_env::Instant;
-use kelpie_node::Handle;
 use kelpie_node_api::{IoError, Volume};
 
 use super::stage::Stage;
 use super::stopwatch::Stopwatch;
+use crate::Connection;
 use crate::Server;
 use crate::judge::{Era, History, Reader, SECTOR, Stamp, Tick, Write, ZEROS, fill, stamps};
 
@@ -62,7 +62,7 @@ pub struct Client {
     stage: Rc<Stage>,
     name: String,
     pub server: Server,
-    handle: Rc<Handle>,
+    handle: Rc<Connection>,
     /// It has been told so.
     is_fenced: Cell<bool>,
     history: Rc<RefCell<History>>,
@@ -82,7 +82,11 @@ pub struct Client {
 }
 
 /// The stamps that a volume holds in `sectors`.
-pub async fn read_stamps(name: &str, volume: &Handle, sectors: Range<u64>) -> Result<Vec<Stamp>, IoError> {
+pub async fn read_stamps(
+    name: &str,
+    volume: &impl Volume,
+    sectors: Range<u64>,
+) -> Result<Vec<Stamp>, IoError> {
     let length = ((sectors.end - sectors.start) * SECTOR) as usize;
     let bytes = volume.read(sectors.start * SECTOR, length).await?.concat();
     assert_eq!(bytes.len(), length, "wrong answer: {name} gave a read of another length");
@@ -94,7 +98,7 @@ impl Client {
         stage: &Rc<Stage>,
         name: &str,
         server: Server,
-        handle: Rc<Handle>,
+        handle: Rc<Connection>,
         history: Rc<RefCell<History>>,
         vm: Option<VmTerms>,
     ) -> Rc<Self> {
@@ -274,7 +278,7 @@ impl Client {
         }
     }
 
-    async fn read(&self, handle: &Handle, sectors: Range<u64>) -> Result<(), IoError> {
+    async fn read(&self, handle: &Connection, sectors: Range<u64>) -> Result<(), IoError> {
         let issued = self.stage.tick();
         let stamps = read_stamps(&self.name, handle, sectors.clone()).await?;
         self.judge(issued, sectors.clone(), |sector| stamps[(sector - sectors.start) as usize]);
@@ -283,7 +287,7 @@ impl Client {
     }
 
     /// A hole is a read of zeros.
-    async fn extents(&self, handle: &Handle, sectors: Range<u64>) -> Result<(), IoError> {
+    async fn extents(&self, handle: &Connection, sectors: Range<u64>) -> Result<(), IoError> {
         let (issued, mut at) = (self.stage.tick(), sectors.start);
         for extent in handle.extents(at * SECTOR, (sectors.end - at) * SECTOR).await? {
             let end = at + extent.length / SECTOR;
@@ -296,7 +300,7 @@ impl Client {
         Ok(())
     }
 
-    async fn change(&self, handle: &Handle, sectors: Range<u64>, zeros: bool) -> Result<(), IoError> {
+    async fn change(&self, handle: &Connection, sectors: Range<u64>, zeros: bool) -> Result<(), IoError> {
         let (stage, issued) = (&self.stage, self.stage.tick());
         let write = Write::new(if zeros { ZEROS } else { issued }, self.era, issued);
         let write = Rc::new(write);

@@ -4,7 +4,7 @@
 use std::time::Duration;
 
 use kelpie_env::Bounds;
-use kelpie_node::StagingPolicy;
+use kelpie_node::{Balancing, StagingPolicy};
 use kelpie_sim_env::{Conditions, Random};
 use strum::VariantArray;
 
@@ -156,6 +156,7 @@ impl Plan {
             drives,
             thread_stall_max: Duration::from_millis([0, 1, 8, 50][seed as usize % 4]),
             gateway_threads: [1, 2, 4][seed as usize / 4 % 3],
+            balancing: [Balancing::AtRandom, Balancing::ByLoad][seed as usize / 12 % 4 / 3],
             // Far larger than a seed's data, so they matter only to the weights.
             drive_sizes: match seed % 5 {
                 0 => (0..nodes as u64).map(|node| 1 << (37 + (seed / 5 + node) % 4)).collect(),

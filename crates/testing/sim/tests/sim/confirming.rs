@@ -40,9 +40,8 @@ fn reads_of_many_disks_share_one_message_to_each_keeper() {
     read_many_disks_at_once(Layout::of(5));
 }
 
-// Known issue: bug 1383.
+/// Bug 1383.
 #[test]
-#[should_panic(expected = "the reads didn't share their messages")]
 fn reads_on_several_gateway_threads_share_one_message_to_each_keeper() {
     read_many_disks_at_once(Layout { gateway_threads: 3, ..Layout::of(5) });
 }

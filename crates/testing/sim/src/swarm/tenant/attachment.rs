@@ -3,10 +3,10 @@
 use std::rc::Rc;
 
 use kelpie_env::Task;
-use kelpie_node::Handle;
 use kelpie_node_api::{Control, Error, Exports, Refusal, Volume};
 
 use super::Tenant;
+use crate::Connection;
 use crate::Server;
 use crate::judge::{Era, Tick};
 use crate::swarm::client::{Client, Request};
@@ -112,11 +112,12 @@ impl Tenant {
     }
 
     /// Opens a new URL, and half of the time reconnects at once. There is no error if the node died or took too long.
-    async fn connect(&self, server: &Server) -> Result<Rc<Handle>, Option<Error>> {
+    async fn connect(&self, server: &Server) -> Result<Rc<Connection>, Option<Error>> {
         let (name, reconnects) = (self.name.clone(), self.stage.random().below(2) == 1);
+        let rt = server.process.rt();
         let opening = server.call(async move |node| {
             let export = node.url(&name, None).await?.export;
-            let open = async || crate::follow_to_its_thread(node.open(&export).await).await;
+            let open = async || Connection::new(&rt, node.open(&export).await).await;
             if reconnects {
                 open().await?;
             }
@@ -131,7 +132,7 @@ impl Tenant {
         }
     }
 
-    async fn begin_era(&mut self, server: Server, handle: Rc<Handle>) {
+    async fn begin_era(&mut self, server: Server, handle: Rc<Connection>) {
         let (stage, size) = (self.stage.clone(), self.disk().size);
         assert_eq!(handle.info().size, size, "wrong answer: the size of {}", self.name);
         self.supersede();

@@ -5,7 +5,6 @@ use std::cell::Cell;
 use std::rc::Rc;
 use std::time::Duration;
 
-use kelpie_node::Handle;
 use kelpie_node_api::{
     Control, DiskCommand, Error, Exports, Grant, OutagePolicy, Refusal, Relay, ReservationCommand, Volume,
 };
@@ -13,6 +12,7 @@ use strum::VariantArray;
 
 use super::attachment::Busy;
 use super::{Deed, Tenant};
+use crate::Connection;
 use crate::Server;
 use crate::judge::{Era, Tick};
 use crate::swarm::client::{Client, Ending, VmTerms};
@@ -47,7 +47,7 @@ struct Host {
     /// The relay that it connects through, and one that the log has named before that.
     relay: Option<Relay>,
     earlier_relay: Option<Relay>,
-    connection: Option<(Server, Rc<Handle>)>,
+    connection: Option<(Server, Rc<Connection>)>,
     /// The last [`Volume::relay_writes`] of its last connection.
     relay_writes: u64,
     client: Option<Busy>,
@@ -240,12 +240,12 @@ impl Tenant {
         server: &Server,
         export: &str,
         relay: Option<Relay>,
-    ) -> Option<Result<Handle, Error>> {
+    ) -> Option<Result<Connection, Error>> {
         self.stage.announce_command(server.index);
-        let export = export.to_owned();
+        let (export, rt) = (export.to_owned(), server.process.rt());
         let opening = server.call(async move |node| match relay {
-            Some(relay) => crate::follow_to_its_thread(node.open_for_relay(&export, relay).await).await,
-            None => crate::follow_to_its_thread(node.open(&export).await).await,
+            Some(relay) => Connection::new(&rt, node.open_for_relay(&export, relay).await).await,
+            None => Connection::new(&rt, node.open(&export).await).await,
         });
         self.stage.cluster.rt().timeout(self.commands.patience(), opening).await.ok().flatten()
     }
