@@ -1,10 +1,8 @@
 //! Sending the confirmation rounds of all this node's writers together: one message to each keeper.
 
-use std::cell::RefCell;
 use std::rc::{Rc, Weak};
 
 use bytes::Bytes;
-use kelpie_env::Signal;
 use kelpie_peers::{Batched, Batcher, Batching, Caller, InFlight, Once, Outcome, Peers, Recipient};
 use kelpie_types::NodeId;
 
@@ -15,12 +13,7 @@ use crate::writer::{CONFIRM_TIMEOUT, Question, Shared};
 /// The most logs in one message, which keeps it under 100 KB.
 const BATCH_MAX: usize = 1024;
 
-pub(crate) struct Confirmer {
-    batcher: Rc<Batcher<Entry>>,
-    /// The writers that have something to ask. Each is here once at most.
-    queue: RefCell<Vec<Weak<Shared>>>,
-    queued: Signal,
-}
+pub(crate) struct Confirmer(Rc<Batcher<Entry>>);
 
 /// What one writer asks of one keeper.
 struct Entry {
@@ -65,30 +58,18 @@ impl Recipient for Asked {
 }
 
 impl Confirmer {
-    pub fn start(peers: &Peers) -> Rc<Self> {
-        let batcher = Batcher::start(peers.rt(), Caller::new(peers), Batching::by_load(BATCH_MAX));
-        let confirmer = Rc::new(Self { batcher, queue: RefCell::default(), queued: Signal::default() });
-        peers.rt().spawn(confirmer.clone().run());
-        confirmer
+    pub fn start(peers: &Peers) -> Self {
+        Self(Batcher::start(peers.rt(), Caller::new(peers), Batching::by_load(BATCH_MAX)))
     }
 
-    pub fn enqueue(&self, writer: &Rc<Shared>) {
-        self.queue.borrow_mut().push(Rc::downgrade(writer));
-        self.queued.notify();
-    }
-
-    /// It wakes after the tasks that were ready before it, so all the requests among them share rounds.
-    async fn run(self: Rc<Self>) {
-        loop {
-            let more = self.queued.notified();
-            for writer in self.queue.borrow_mut().drain(..) {
-                let Some(shared) = writer.upgrade() else { continue };
-                shared.next_questions(|authority, question, consent| {
-                    let entry = Entry { writer: writer.clone(), authority, question, consent };
-                    self.batcher.submit(authority.seat.node, entry, 1);
-                });
-            }
-            more.await;
-        }
+    /// The writer is told the outcome later, and never from within this call.
+    pub fn submit(
+        &self,
+        writer: Weak<Shared>,
+        authority: Authority,
+        question: Question,
+        consent: Option<Consent>,
+    ) {
+        self.0.submit(authority.seat.node, Entry { writer, authority, question, consent }, 1);
     }
 }

@@ -10,6 +10,7 @@ mod claim;
 mod confirmer;
 mod consent;
 mod create;
+mod dispatcher;
 pub mod ends;
 mod forks;
 mod hints;
@@ -43,6 +44,7 @@ use appender::Appender;
 pub use claim::{Claim, ClaimOf};
 use confirmer::Confirmer;
 pub use create::CreateError;
+use dispatcher::Dispatcher;
 pub use forks::Fork;
 use hints::Hints;
 use incumbent::Writers;
@@ -110,7 +112,8 @@ struct Inner {
     writers: Writers,
     stopped: stopped::StoppedLogs,
     appender: Appender,
-    confirmer: Rc<Confirmer>,
+    confirmer: Confirmer,
+    dispatcher: Rc<Dispatcher>,
     recalls: Recalls,
     takeovers: Arc<takeover_queue::TakeoverQueue>,
     follow_permits: Arc<Semaphore>,
@@ -134,6 +137,7 @@ impl Logs {
         let inner = Rc::new(Inner {
             appender: Appender::start(&peers),
             confirmer: Confirmer::start(&peers),
+            dispatcher: Dispatcher::start(peers.rt()),
             writers: Writers::default(),
             stopped: Default::default(),
             peers,

@@ -5,7 +5,6 @@
 //! `confirmer` sends the messages, for all of a node's writers together.
 
 use std::future::poll_fn;
-use std::rc::Rc;
 use std::time::Duration;
 
 use kelpie_env::sabotage::{Rule, broken};
@@ -15,7 +14,7 @@ use kelpie_peers::Kind;
 use super::members::{Bits, Member};
 use super::{Deposed, Shared, State, Writer};
 use crate::consent::Consent;
-use crate::messages::{Authority, Refusal};
+use crate::messages::Refusal;
 use crate::roster::Seat;
 
 pub(crate) const CONFIRM_TIMEOUT: Duration = Duration::from_secs(2);
@@ -35,7 +34,14 @@ pub(super) struct Confirmations {
     confirmed: u64,
     /// One at a time. The requests that arrive meanwhile share the next.
     round: Option<Round>,
-    is_queued: bool,
+    /// A round is to begin, or to be taken further.
+    has_questions: bool,
+}
+
+impl Confirmations {
+    pub fn retry_at(&self) -> Option<Instant> {
+        self.round.map(|round| round.retry_at)
+    }
 }
 
 #[derive(Clone, Copy)]
@@ -94,26 +100,25 @@ impl State {
 
 impl Shared {
     /// Gives the request's number.
-    pub(super) fn request_confirmation(self: &Rc<Self>) -> u64 {
+    pub(super) fn request_confirmation(&self) -> u64 {
         let state = &mut *self.state.borrow_mut();
         state.confirmations.requested += 1;
         if state.confirmations.round.is_none() {
-            self.enqueue(state);
+            self.enqueue_questions(state);
         }
         state.confirmations.requested
     }
 
-    fn enqueue(self: &Rc<Self>, state: &mut State) {
-        if !std::mem::replace(&mut state.confirmations.is_queued, true) {
-            self.logs.0.confirmer.enqueue(self);
-        }
+    fn enqueue_questions(&self, state: &mut State) {
+        state.confirmations.has_questions = true;
+        self.enqueue();
     }
 
     /// Begins a round with the fastest quorum, or takes one that is late to all the other members.
-    pub(crate) fn next_questions(&self, mut ask: impl FnMut(Authority, Question, Option<Consent>)) {
+    pub(super) fn ask_questions(&self) {
         let state = &mut *self.state.borrow_mut();
-        state.confirmations.is_queued = false;
-        if state.deposed || state.confirmations.confirmed == state.confirmations.requested {
+        let Confirmations { has_questions, confirmed, requested, .. } = &mut state.confirmations;
+        if !std::mem::take(has_questions) || state.deposed || confirmed == requested {
             return;
         }
         let question = state.question(self.rt().now());
@@ -133,7 +138,7 @@ impl Shared {
             (member.contact.asked, member.contact.lost_at) = (question.covers, question.sent + wait);
             let is_own = member.seat.node == self.logs.peers().me();
             let consent = is_own.then(|| member.contact.consent.get_or_insert_default().clone());
-            ask(self.authority(member.seat), question, consent);
+            self.logs.0.confirmer.submit(self.me.clone(), self.authority(member.seat), question, consent);
         }
     }
 
@@ -152,17 +157,11 @@ impl Shared {
         let retry_at = sent + self.logs.peers().hedge_after(ranking.hedge_delay());
         state.confirmations.round = Some(Round { covers, began: sent, retry_at, retries: 0 });
         self.logs.0.rounds.update(|count| count + 1);
-        self.round_changed.notify();
         let own = state.members.those(|member| member.seat.node == self.logs.peers().me());
         ranking.fastest_quorum(own & state.confirmers_of(covers), &state.quorum, &state.members)
     }
 
-    pub(crate) fn end_question(
-        self: &Rc<Self>,
-        seat: Seat,
-        question: Question,
-        reply: Option<Result<(), Refusal>>,
-    ) {
+    pub(crate) fn end_question(&self, seat: Seat, question: Question, reply: Option<Result<(), Refusal>>) {
         if let Some((_, Member { contact, .. })) = self.state.borrow_mut().members.find(seat) {
             if reply.is_some() {
                 contact.round_trip = self.rt().now() - question.sent;
@@ -178,7 +177,7 @@ impl Shared {
     }
 
     /// Takes in that `seat` has consented to a message, be it a question or an append.
-    pub(super) fn confirmed_by(self: &Rc<Self>, seat: Seat, question: Question) {
+    pub(super) fn confirmed_by(&self, seat: Seat, question: Question) {
         let state = &mut *self.state.borrow_mut();
         assert!(question.covers <= state.confirmations.requested, "a message covers only earlier requests");
         if let Some((_, Member { contact, .. })) = state.members.find(seat) {
@@ -190,7 +189,7 @@ impl Shared {
     }
 
     /// Confirms as many requests as a quorum now has.
-    fn advance_confirmations(self: &Rc<Self>, state: &mut State) {
+    fn advance_confirmations(&self, state: &mut State) {
         let numbers = state.members.iter().map(|(_, member)| member.contact.confirmed);
         let reached = numbers
             .filter(|&request| request > state.confirmations.confirmed)
@@ -200,29 +199,22 @@ impl Shared {
         state.confirmation_waiters.wake_through(confirmed);
         let round_is_over = state.confirmations.round.take_if(|round| round.covers <= confirmed).is_some();
         if round_is_over && confirmed < state.confirmations.requested {
-            self.enqueue(state);
+            self.enqueue_questions(state);
         } else if round_is_over {
-            self.round_changed.notify();
+            self.rest(state);
         }
     }
 
-    pub(super) async fn hedge_late_rounds(self: Rc<Self>) {
-        let retry_at = || self.state.borrow().confirmations.round.map(|round| round.retry_at);
-        loop {
-            // Most rounds end in time, so one timer outlasts many that follow each other. After the last of
-            // them it is cancelled, or it would wake the thread for nothing.
-            let due = self.round_changed.until(retry_at).await;
-            let none_is_left = self.round_changed.until(|| retry_at().is_none().then_some(()));
-            let _ = self.rt().deadline(due, none_is_left).await;
-            if retry_at() == Some(due) && self.retry_round().is_err() {
-                // The log may have gone to other keepers, and only a takeover would find those.
-                return self.depose("it can't hear a majority");
-            }
+    pub(super) fn hedge_late_round(&self, now: Instant) {
+        let is_late = self.state.borrow().confirmations.retry_at().is_some_and(|due| due <= now);
+        if is_late && self.retry_round(now).is_err() {
+            // The log may have gone to other keepers, and only a takeover would find those.
+            self.depose("it can't hear a majority");
         }
     }
 
-    fn retry_round(self: &Rc<Self>) -> Result<(), Deposed> {
-        let (state, now) = (&mut *self.state.borrow_mut(), self.rt().now());
+    fn retry_round(&self, now: Instant) -> Result<(), Deposed> {
+        let state = &mut *self.state.borrow_mut();
         // A move may have changed the quorum.
         self.advance_confirmations(state);
         let Some(round) = &mut state.confirmations.round else { return Ok(()) };
@@ -237,7 +229,7 @@ impl Shared {
             state.confirmations.round = None;
             state.confirmations.requested += 1;
         }
-        self.enqueue(state);
+        self.enqueue_questions(state);
         Ok(())
     }
 }

@@ -1,10 +1,9 @@
 //! Getting records onto keepers: the fastest quorum first, and others as soon as one is late.
 
 use std::ops::RangeInclusive;
-use std::rc::Rc;
 use std::time::Duration;
 
-use kelpie_env::Lane;
+use kelpie_env::{Instant, Lane};
 use kelpie_epoch::View;
 use kelpie_peers::{Hedge, Kind};
 use kelpie_types::{COPIES, Position};
@@ -30,6 +29,33 @@ const INHERITED_BYTES_PER_SECOND: f64 = 50e6;
 const SHUNNED_FOR: Duration = Duration::from_millis(50);
 /// When nothing has committed for this long, the keepers are asked whether they are there at all.
 const STALLED_AFTER: Duration = Duration::from_secs(1);
+
+/// How the oldest uncommitted record is faring.
+#[derive(Default)]
+pub(super) struct Hedging {
+    look_at: Instant,
+    /// The last position that was found late, and since when the keepers haven't been asked about that.
+    stall: Option<(u64, Instant)>,
+}
+
+impl Hedging {
+    /// Says whether it is time to ask the keepers if they are there.
+    fn note_stall(&mut self, position: u64, now: Instant) -> bool {
+        let since = self.stall.filter(|&(earlier, _)| earlier == position).map(|(_, since)| since);
+        let is_due = since.is_some_and(|since| now - since >= STALLED_AFTER);
+        if is_due || since.is_none() {
+            self.stall = Some((position, now));
+        }
+        is_due
+    }
+}
+
+impl State {
+    fn next_look(&self) -> Option<Instant> {
+        let for_records = (!self.tail.uncommitted().is_empty()).then_some(self.hedging.look_at);
+        for_records.into_iter().chain(self.confirmations.retry_at()).min().filter(|_| !self.deposed)
+    }
+}
 
 /// A member that can take records. The most promising compares lowest.
 #[derive(PartialEq, Eq, PartialOrd, Ord)]
@@ -153,80 +179,92 @@ impl Shared {
         awaited.map(|(_, member)| at(member)).max().unwrap_or_default()
     }
 
-    pub(super) async fn send_new_records(self: Rc<Self>) {
-        loop {
-            // Everything appended in one turn of the event loop goes out together.
-            let more = self.work.notified();
-            let new = self.state.borrow_mut().tail.dispatch(WINDOW);
-            if !new.is_empty() {
-                self.send(new, Errand::Commit, |entry| entry.held);
-            }
-            more.await;
+    /// Has the dispatcher call [`Self::send_what_is_due`] at the end of this turn.
+    pub(super) fn enqueue(&self) {
+        if !self.is_queued.replace(true) {
+            self.logs.0.dispatcher.enqueue(self.me.clone());
         }
     }
 
-    pub(super) async fn hedge_late_records(self: Rc<Self>) {
-        let mut stall = None;
-        loop {
-            let oldest = |state: &State| {
-                let entry = state.tail.get(state.tail.committed().next())?;
-                let is_inherited = entry.record.author != self.generation;
-                let backlog = if is_inherited { state.tail.in_flight() } else { 0 };
-                let allowance = Duration::from_secs_f64(backlog as f64 / INHERITED_BYTES_PER_SECOND);
-                Some((
-                    entry.sent_at,
-                    self.logs.peers().hedge_after(self.ranking(state).hedge_delay())
-                        + allowance
-                        + BACKLOG_FACTOR * self.backlog(state, entry.sent),
-                ))
-            };
-            let Some((sent_at, delay)) = oldest(&self.state.borrow()) else {
-                // Most records commit in time, so look again when one could first be late.
-                self.work.notified().await;
-                // A timer that ran out for nothing would wake the thread, which costs as much as a message.
-                let all_committed =
-                    self.progress.until(|| self.state.borrow().tail.is_committed().then_some(()));
-                let _ = self.rt().timeout(Hedge::MIN, all_committed).await;
-                continue;
-            };
-            let now = self.rt().now();
-            if now - sent_at < delay {
-                // Later records may be due sooner, once the queues have gone.
-                self.rt().sleep_until((sent_at + delay).min(now + Hedge::MAX)).await;
-                continue;
-            }
-            self.logs.0.hedges.update(|count| count + 1);
-            let uncommitted = self.state.borrow().tail.uncommitted();
-            let stall_at = *uncommitted.start();
-            match stall.filter(|&(position, _)| position == stall_at) {
-                Some((_, since)) if now - since < STALLED_AFTER => {}
-                Some(_) => {
-                    // The round ends this turn if they aren't. Drives that are merely slow don't delay it.
-                    self.request_confirmation();
-                    stall = Some((stall_at, now));
-                }
-                None => stall = Some((stall_at, now)),
-            }
-            // A member that is late with the oldest record is no use for the later ones either.
-            let mut late: Option<Bits> = None;
-            self.send(uncommitted, Errand::Commit, |entry| {
-                let late = *late.get_or_insert(entry.sent);
-                if now - entry.sent_at >= delay { entry.held } else { entry.held | (entry.sent & !late) }
-            });
-            self.rt().sleep(delay.min(SHUNNED_FOR)).await;
+    pub(crate) fn send_what_is_due(&self) {
+        self.is_queued.set(false);
+        self.ask_questions();
+        let mut state = self.state.borrow_mut();
+        if !self.is_serving.get() || !state.tail.has_undispatched() {
+            return;
         }
+        if state.tail.uncommitted().is_empty() {
+            // Most records commit in time, so how long these may take is worked out only once they could be late.
+            state.hedging.look_at = self.rt().now() + Hedge::MIN;
+        }
+        let new = state.tail.dispatch(WINDOW);
+        drop(state);
+        self.send(new, Errand::Commit, |entry| entry.held);
+    }
+
+    /// When [`Self::hedge_what_is_late`] may next have something to do. `None` if no answer is awaited.
+    pub(crate) fn next_look(&self) -> Option<Instant> {
+        self.state.borrow().next_look().filter(|_| self.is_serving.get())
+    }
+
+    /// Stops being watched, if no answer is awaited.
+    pub(super) fn rest(&self, state: &State) {
+        if state.next_look().is_none() {
+            self.logs.0.dispatcher.unwatch(self);
+        }
+    }
+
+    pub(crate) fn hedge_what_is_late(&self, now: Instant) {
+        self.hedge_late_round(now);
+        if self.state.borrow().hedging.look_at <= now {
+            let look_at = self.hedge_late_records(now);
+            self.state.borrow_mut().hedging.look_at = look_at;
+        }
+    }
+
+    /// When the oldest uncommitted record was last sent, and how long it may take.
+    fn oldest(&self, state: &State) -> Option<(Instant, Duration)> {
+        let entry = state.tail.get(state.tail.committed().next())?;
+        let is_inherited = entry.record.author != self.generation;
+        let backlog = if is_inherited { state.tail.in_flight() } else { 0 };
+        let allowance = Duration::from_secs_f64(backlog as f64 / INHERITED_BYTES_PER_SECOND);
+        let usual = self.logs.peers().hedge_after(self.ranking(state).hedge_delay());
+        Some((entry.sent_at, usual + allowance + BACKLOG_FACTOR * self.backlog(state, entry.sent)))
+    }
+
+    /// Says when to look again.
+    fn hedge_late_records(&self, now: Instant) -> Instant {
+        let uncommitted = self.state.borrow().tail.uncommitted();
+        let oldest = if uncommitted.is_empty() { None } else { self.oldest(&self.state.borrow()) };
+        let Some((sent_at, delay)) = oldest else { return now };
+        if now - sent_at < delay {
+            // Later records may be due sooner, once the queues have gone.
+            return (sent_at + delay).min(now + Hedge::MAX);
+        }
+        self.logs.0.hedges.update(|count| count + 1);
+        if self.state.borrow_mut().hedging.note_stall(*uncommitted.start(), now) {
+            // The round ends this turn if they aren't. Drives that are merely slow don't delay it.
+            self.request_confirmation();
+        }
+        // A member that is late with the oldest record is no use for the later ones either.
+        let mut late: Option<Bits> = None;
+        self.send(uncommitted, Errand::Commit, |entry| {
+            let late = *late.get_or_insert(entry.sent);
+            if now - entry.sent_at >= delay { entry.held } else { entry.held | (entry.sent & !late) }
+        });
+        now + delay.min(SHUNNED_FOR)
     }
 
     /// Sends each record in `positions` to enough further members to make a quorum with those that
     /// `count_on` picks for it.
     pub(super) fn send(
-        self: &Rc<Self>,
+        &self,
         positions: RangeInclusive<u64>,
         errand: Errand,
         mut count_on: impl FnMut(&Entry) -> Bits,
     ) {
         let state = &mut *self.state.borrow_mut();
-        if state.deposed {
+        if state.deposed || positions.is_empty() {
             return;
         }
         let (ranking, now) = (self.ranking(state), self.rt().now());
@@ -265,7 +303,7 @@ impl Shared {
             messages.into_iter().chain(rest.filter(|(_, records, _)| !records.is_empty()))
         {
             let submission = Submission {
-                writer: Rc::downgrade(self),
+                writer: self.me.clone(),
                 records: LogRecords { authority: self.authority(seat), records, are_stubs },
                 question: state.question(now),
                 must_arrive: ranking.0.len() <= COPIES,
@@ -276,7 +314,7 @@ impl Shared {
 
     /// Takes in a keeper's answer about these records, or that there was none.
     pub(crate) fn end_append(
-        self: &Rc<Self>,
+        &self,
         seat: Seat,
         positions: &[Position],
         question: Question,
@@ -323,7 +361,9 @@ impl Shared {
             state.commit_waiters.wake_through(state.tail.committed().0);
             self.progress.notify();
             if state.tail.has_undispatched() {
-                self.work.notify();
+                self.enqueue();
+            } else {
+                self.rest(state);
             }
         }
     }

@@ -115,10 +115,9 @@ impl Writer {
     /// From here on it sends records, confirms reads and keeps its log in place.
     pub(super) fn start_serving(&self) {
         let (shared, rt) = (&self.shared, self.shared.rt());
+        shared.is_serving.set(true);
+        shared.enqueue();
         self.tasks.borrow_mut().extend([
-            rt.task(shared.clone().send_new_records()),
-            rt.task(shared.clone().hedge_late_records()),
-            rt.task(shared.clone().hedge_late_rounds()),
             rt.task(shared.clone().notice_restarts()),
             rt.task(shared.clone().keep_placed()),
             rt.task(shared.clone().keep_homes_pointing()),

@@ -42,15 +42,20 @@ impl Member {
 
 /// A member keeps its bit for as long as it is in the roster.
 #[derive(Default)]
-pub(super) struct Members(Vec<Option<Member>>);
+pub(super) struct Members {
+    slots: Vec<Option<Member>>,
+    seated: Bits,
+    /// Nearly always none do, and then each answer is spared the search.
+    some_share_a_host: bool,
+}
 
 impl Members {
     pub fn iter(&self) -> impl Iterator<Item = (Bits, &Member)> {
-        self.0.iter().enumerate().filter_map(|(index, member)| Some((1 << index, member.as_ref()?)))
+        self.slots.iter().enumerate().filter_map(|(index, member)| Some((1 << index, member.as_ref()?)))
     }
 
     pub fn iter_mut(&mut self) -> impl Iterator<Item = (Bits, &mut Member)> {
-        self.0.iter_mut().enumerate().filter_map(|(index, member)| Some((1 << index, member.as_mut()?)))
+        self.slots.iter_mut().enumerate().filter_map(|(index, member)| Some((1 << index, member.as_mut()?)))
     }
 
     pub fn find(&mut self, seat: Seat) -> Option<(Bits, &mut Member)> {
@@ -98,11 +103,12 @@ impl Members {
                 shunned_until: Instant::default(),
                 contact: Contact::default(),
             };
-            match self.0.iter_mut().find(|slot| slot.is_none()) {
+            match self.slots.iter_mut().find(|slot| slot.is_none()) {
                 Some(free) => *free = Some(member),
-                None => self.0.push(Some(member)),
+                None => self.slots.push(Some(member)),
             }
         }
+        self.seated = self.those(|_| true);
         self.group_by_host(view);
     }
 
@@ -113,10 +119,12 @@ impl Members {
             let neighbours = seats.iter().filter(|other| view.same_host(other.node, member.seat.node));
             member.host = neighbours.map(|other| other.node).fold(member.seat.node, NodeId::min);
         }
+        self.some_share_a_host = self.count_hosts(Bits::MAX) < seats.len();
     }
 
     pub fn unseat(&mut self, leavers: Bits) {
-        for (index, slot) in self.0.iter_mut().enumerate() {
+        self.seated &= !leavers;
+        for (index, slot) in self.slots.iter_mut().enumerate() {
             slot.take_if(|_| leavers >> index & 1 == 1);
         }
     }
@@ -132,6 +140,14 @@ impl Members {
     }
 
     pub fn hosts(&self, among: Bits) -> usize {
+        if self.some_share_a_host {
+            self.count_hosts(among)
+        } else {
+            (among & self.seated).count_ones() as usize
+        }
+    }
+
+    fn count_hosts(&self, among: Bits) -> usize {
         let mut hosts: SmallVec<[NodeId; 16]> = SmallVec::new();
         for (bit, member) in self.iter() {
             if bit & among != 0 && !hosts.contains(&member.host) {

@@ -44,7 +44,7 @@ impl Shared {
             tracing::debug!(log = %self.log, %proven, "no quorum has room for records that were committed before");
             state.tail.commit_through(proven);
             state.commit_waiters.wake_through(proven.0);
-            self.work.notify();
+            self.enqueue();
             self.advance(state);
         }
     }

@@ -1,8 +1,8 @@
 //! What a writer's handle and tasks have in common, and how its turn ends.
 
-use std::cell::{OnceCell, RefCell};
+use std::cell::{Cell, OnceCell, RefCell};
 use std::pin::pin;
-use std::rc::Rc;
+use std::rc::{Rc, Weak};
 use std::time::Duration;
 
 use kelpie_env::{Rt, Signal};
@@ -11,6 +11,7 @@ use kelpie_types::{LogId, NodeId, Position};
 
 use super::Deposed;
 use super::confirming::Confirmations;
+use super::dispatch::Hedging;
 use super::following::Pointer;
 use super::members::{Member, Members, Quorum};
 use super::tail::Tail;
@@ -30,14 +31,16 @@ pub(crate) struct Shared {
     /// What people call the log, once its user has read that from it.
     pub(super) name: OnceCell<String>,
     pub(super) state: RefCell<State>,
-    /// There may be records to send.
-    pub(super) work: Signal,
+    pub(super) me: Weak<Self>,
+    /// Until then, a takeover's records are sent to nobody, and nothing is hedged.
+    pub(super) is_serving: Cell<bool>,
+    /// Whether it is in each of the dispatcher's lists.
+    pub(super) is_queued: Cell<bool>,
+    pub(crate) is_watched: Cell<bool>,
     /// More is committed, or the turn is over.
     pub(super) progress: Signal,
     /// The roster, the mark, or what some seat knows of them, has changed.
     pub(super) seating: Signal,
-    /// A round of confirmation has begun or ended.
-    pub(super) round_changed: Signal,
     /// A keeper has refused a record for lack of room, or the turn is over.
     pub(super) no_room: Signal,
     /// Held while the writer tries whether it reaches its keepers.
@@ -51,6 +54,7 @@ pub(super) struct State {
     pub quorum: Quorum,
     pub mark: Mark,
     pub tail: Tail,
+    pub hedging: Hedging,
     pub commit_waiters: Waiters,
     pub confirmation_waiters: Waiters,
     /// Where this generation's START is, once there is one.
@@ -76,18 +80,20 @@ pub(super) struct State {
 
 impl Shared {
     pub(super) fn new(logs: Logs, log: LogId, generation: Generation, state: State) -> Rc<Self> {
-        let (work, progress, seating, round_changed, no_room, checking) = Default::default();
+        let (progress, seating, no_room, checking) = Default::default();
         let state = RefCell::new(state);
-        Rc::new(Self {
+        Rc::new_cyclic(|me| Self {
             logs,
             log,
             generation,
             name: OnceCell::new(),
             state,
-            work,
+            me: me.clone(),
+            is_serving: Cell::new(false),
+            is_queued: Cell::new(false),
+            is_watched: Cell::new(false),
             progress,
             seating,
-            round_changed,
             no_room,
             checking,
         })
@@ -131,7 +137,7 @@ impl Shared {
         let mut state = self.state.borrow_mut();
         let position = state.tail.last().next();
         state.tail.push(Record { position, author: self.generation, kind, payload }, 0);
-        self.work.notify();
+        self.enqueue();
         position
     }
 
@@ -185,6 +191,7 @@ impl Shared {
         state.deposed = true;
         state.commit_waiters.wake_through(u64::MAX);
         state.confirmation_waiters.wake_through(u64::MAX);
+        self.logs.0.dispatcher.unwatch(self);
         self.progress.notify();
         self.no_room.notify();
         self.seating.notify();
@@ -213,6 +220,7 @@ impl State {
             members,
             mark: Mark::default(),
             tail: Tail::default(),
+            hedging: Hedging::default(),
             commit_waiters: Waiters::default(),
             confirmation_waiters: Waiters::default(),
             start: None,
