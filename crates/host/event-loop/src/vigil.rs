@@ -9,6 +9,8 @@ use std::sync::LazyLock;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
+use crate::Spin;
+
 /// It takes this many more short waits than four times the long ones to begin polling.
 const CREDIT_NEEDED: u8 = 8;
 const CREDIT_MAX: u8 = 24;
@@ -20,7 +22,7 @@ const WAKING: Duration = Duration::from_micros(100);
 /// A thread counts as polling for this long after it last did.
 const LATELY: Duration = Duration::from_millis(1);
 
-static ORIGIN: LazyLock<Instant> = LazyLock::new(Instant::now);
+pub(crate) static ORIGIN: LazyLock<Instant> = LazyLock::new(Instant::now);
 /// In microseconds after [`ORIGIN`].
 static ANY_POLLS_UNTIL: AtomicU64 = AtomicU64::new(0);
 
@@ -62,12 +64,13 @@ pub struct Vigil {
     since: Option<Instant>,
     credit: u8,
     is_for_guest: bool,
+    spin: Spin,
 }
 
 impl Vigil {
     /// For a guest's connection. No wait is polled for longer than `limit`.
     pub fn new(polling: Polling, limit: Duration) -> Self {
-        Self { polling, limit, since: None, credit: 0, is_for_guest: true }
+        Self { polling, limit, since: None, credit: 0, is_for_guest: true, spin: Spin::default() }
     }
 
     /// Its polling is no sign of a guest, so [`is_polling`] doesn't count it.
@@ -83,7 +86,11 @@ impl Vigil {
     /// Begins a wait, unless one is under way, and says whether it is worth polling.
     pub fn wait(&mut self, now: Instant) -> bool {
         let since = *self.since.get_or_insert(now);
-        let polls = self.is_kept() && now - since < self.limit;
+        if !self.is_kept() || now - since >= self.limit {
+            self.spin.stop(now);
+            return false;
+        }
+        let polls = self.spin.go_on(now);
         // Other threads poll on the strength of this, so it takes a longer run of short waits.
         if polls && self.is_for_guest && self.credit >= CREDIT_MAX - LONG_WAIT_COST {
             note_polling(now);
@@ -93,7 +100,7 @@ impl Vigil {
 
     /// The wait, if one was under way, has ended.
     pub fn end(&mut self, now: Instant) {
-        let limit = if self.is_kept() { self.limit } else { self.limit + WAKING };
+        let limit = if self.spin.stop(now) { self.limit } else { self.limit + WAKING };
         match self.since.take() {
             Some(since) if now - since < limit => self.credit = (self.credit + 1).min(CREDIT_MAX),
             Some(_) => self.credit = self.credit.saturating_sub(LONG_WAIT_COST),
@@ -109,6 +116,7 @@ mod tests {
     /// How many of the waits, given in microseconds, were polled.
     fn polled(polling: Polling, waits: impl Iterator<Item = u64>) -> usize {
         let (mut vigil, mut now) = (Vigil::new(polling, Duration::from_micros(100)), Instant::now());
+        vigil.spin = Spin::apart();
         let polled = waits.filter(|&micros| {
             let polls = vigil.wait(now);
             now += Duration::from_micros(micros);
@@ -128,6 +136,7 @@ mod tests {
     #[test]
     fn only_a_long_run_of_a_guests_short_waits_has_others_poll() {
         let (mut drive, now) = (Vigil::for_drive(Polling::On, Duration::from_micros(100)), Instant::now());
+        drive.spin = Spin::apart();
         for _ in 0..100 {
             drive.wait(now);
             drive.end(now);
@@ -136,6 +145,11 @@ mod tests {
         assert_eq!(LAST_POLLED.get(), None);
         polled(Polling::On, (0..30).map(|_| 40));
         assert!(LAST_POLLED.get().is_some());
+    }
+
+    #[test]
+    fn a_guest_that_never_pauses_is_polled_for_half_of_the_time() {
+        assert!((4800..5300).contains(&polled(Polling::On, (0..10_000).map(|_| 40))));
     }
 
     #[test]

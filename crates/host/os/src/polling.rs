@@ -9,7 +9,7 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::task::{Poll, Waker};
 use std::time::{Duration, Instant};
 
-use kelpie_event_loop::Polling;
+use kelpie_event_loop::{Polling, Spin};
 
 /// From one of that guest's calls to the next.
 const POLL_TIME: Duration = Duration::from_micros(400);
@@ -24,6 +24,7 @@ static IS_ALLOWED: AtomicBool = AtomicBool::new(false);
 
 thread_local! {
     static POLLS_UNTIL: Cell<Option<Instant>> = const { Cell::new(None) };
+    static SPIN: RefCell<Spin> = RefCell::default();
     static CONTENTION: RefCell<Contention> = RefCell::default();
     static IDLE_TASK: RefCell<Option<Waker>> = const { RefCell::new(None) };
 }
@@ -87,12 +88,16 @@ pub fn idle_task() -> impl Future<Output = ()> {
 
 /// For an event loop that is about to sleep. Says whether it won't.
 pub fn stay_awake() -> bool {
-    let until = POLLS_UNTIL.get().filter(|&until| Instant::now() < until);
-    POLLS_UNTIL.set(until);
-    if until.is_some() {
+    let Some(until) = POLLS_UNTIL.get() else { return false };
+    let now = Instant::now();
+    let polls = now < until && SPIN.with_borrow_mut(|spin| spin.go_on(now));
+    if polls {
         IDLE_TASK.with_borrow(|task| task.iter().for_each(Waker::wake_by_ref));
+    } else {
+        POLLS_UNTIL.set(None);
+        SPIN.with_borrow_mut(|spin| spin.stop(now));
     }
-    until.is_some()
+    polls
 }
 
 #[cfg(test)]
