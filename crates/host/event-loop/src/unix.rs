@@ -82,8 +82,8 @@ impl GuardedStream {
     }
 
     fn register(&mut self, stream: blocking::UnixStream) -> io::Result<()> {
-        let interest =
-            if self.watches_room > 0 { Interest::READABLE | Interest::WRITABLE } else { Interest::READABLE };
+        let reading = Interest::READABLE | Interest::PRIORITY;
+        let interest = if self.watches_room > 0 { reading | Interest::WRITABLE } else { reading };
         // SAFETY: the stream owns its descriptor, and is never lent out mutably, so that stays open and the same.
         let registered = unsafe { AsyncFd::register_with_interest(stream, interest) }.map_err(|failure| {
             let (stream, error) = failure.into_parts();
@@ -134,6 +134,12 @@ impl GuardedStream {
         self.stream.as_ref().expect(TAKEN_AT_THE_END)
     }
 
+    /// Like descriptors, a byte that was sent out of band ends a read although there is more. One that comes after the
+    /// event loop's last look brings an event of its own.
+    fn has_had_urgent_data(&self) -> bool {
+        self.inner().try_io(Interest::PRIORITY, |_| Ok(())).is_ok()
+    }
+
     fn receive(&self, room: &mut [MaybeUninit<u8>]) -> io::Result<Peeked> {
         let socket = self.inner().as_fd();
         let peeked = peek(socket, room)?;
@@ -180,8 +186,17 @@ impl AsyncRead for GuardedStream {
         // SAFETY: only the kernel writes there, and what it writes is initialised.
         let room = unsafe { buffer.unfilled_mut() };
         let Peeked { length, has_descriptors } = loop {
-            if let Ok(received) = ready!(self.inner().poll_read_ready(cx))?.try_io(|_| self.receive(room)) {
-                break received?;
+            let mut readiness = ready!(self.inner().poll_read_ready(cx))?;
+            if let Ok(received) = readiness.try_io(|_| self.receive(room)) {
+                let received = received?;
+                // That spares each request the system call which would find nothing more.
+                if (1..room.len()).contains(&received.length)
+                    && !received.has_descriptors
+                    && !self.has_had_urgent_data()
+                {
+                    readiness.clear_ready();
+                }
+                break received;
             }
         };
         self.awaits_closer = has_descriptors;
