@@ -378,7 +378,7 @@ Each bug that isn't fixed is among the [known issues](../../README.md#known-issu
 | [1380](1380-a-clone-that-only-late-hosts-know.md) | after a restore, a parent frees the blocks of a clone that only late hosts know of | fixed |
 | [1381](1381-a-handshake-that-never-ended.md) | one NBD handshake got no answer after a power cut | fixed |
 | [1382](1382-rollback-to-a-discarded-block.md) | a takeover discards staged blocks that a rollback went back to | fixed |
-| [1383](1383-gateway-threads-send-more-messages.md) | a gateway with several threads sends more messages than its limits allow | **open** |
+| [1383](1383-gateway-threads-send-more-messages.md) | a gateway with several threads sends more messages than its limits allow | fixed |
 | [1384](1384-an-error-on-a-starved-machine.md) | a request failed on a starved machine with slow links | **open** |
 | [1400](1400-an-idle-store-grows-and-sheds.md) | after a busy spell, an idle store takes space and gives it back for minutes | fixed |
 | [1401](1401-detach-closes-a-renamed-disks-socket.md) | detaching a snapshot also closes the sockets of a disk that once had its name | fixed |

@@ -101,7 +101,10 @@ impl Disk {
     /// Whether its front end is worth pausing now.
     pub(crate) fn wants_to_move(&self, session: &Session) -> bool {
         let is_wanted = self.relocation.destination.get().is_some_and(|(_, until)| session.rt.now() < until);
-        is_wanted && self.is_untroubled(session)
+        is_wanted
+            && self.is_untroubled(session)
+            && session.writer.is_in_place()
+            && self.gateway.common.sharding.pins(self.id) == OWN_PINS
     }
 
     /// For the task that makes checkpoints, between two. If the disk moves, that is dropped here.

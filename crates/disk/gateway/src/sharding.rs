@@ -81,6 +81,10 @@ impl Sharding {
         Pin { sharding: self.clone(), disk, shard: place.shard }
     }
 
+    pub(crate) fn pins(&self, disk: DiskId) -> usize {
+        self.table().places.get(&disk).map_or(0, |place| place.pins)
+    }
+
     /// For looking at one shard after another, without missing a disk or seeing it twice.
     pub fn standstill(self: &Arc<Self>) -> Standstill {
         self.table().standstills += 1;

@@ -21,11 +21,15 @@ pub struct PackedWriter {
 }
 
 impl Writer {
-    /// Whether all its records are committed, and it is in the middle of no change to its roster.
-    pub fn can_be_packed(&self) -> bool {
+    /// Whether it could be packed, once its records are committed. It is then in the middle of no change to its roster.
+    pub fn is_in_place(&self) -> bool {
         let state = self.shared.state.borrow();
         let is_at_rest = state.placed && state.roster.next.is_none() && !state.roster.is_branch_unrecorded;
-        is_at_rest && state.tail.is_committed() && !state.deposed && !state.found_cut_off
+        is_at_rest && !state.deposed && !state.found_cut_off
+    }
+
+    pub fn can_be_packed(&self) -> bool {
+        self.is_in_place() && self.committed() == self.last()
     }
 
     /// Ends its turn on this thread, and tells the keepers nothing.

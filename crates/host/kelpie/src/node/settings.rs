@@ -133,7 +133,7 @@ pub struct Flags {
     /// The gateway's memory for data, clean and dirty [default: 256M]
     #[arg(long, value_name = "SIZE")]
     cache_size: Option<Parsed<Size>>,
-    /// How many threads serve guests' disks [default: half of the cores, and 8 at most]
+    /// How many threads may serve guests' disks [default: half of the cores, and 8 at most]
     #[arg(long, value_name = "N")]
     gateway_threads: Option<usize>,
     /// Writes this large go straight to their holders when a disk is busy, and those twice as large always

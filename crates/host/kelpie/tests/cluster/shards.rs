@@ -1,5 +1,6 @@
 //! A gateway on several threads.
 
+use std::cell::RefCell;
 use std::fs;
 
 use crate::harness::{BLOCK, Cluster, pattern, until};
@@ -31,6 +32,27 @@ fn each_thread_serves_and_reports_its_own_disks() {
         || cluster.metric(0, "attached_disks"),
         |&count| count == 0,
     );
+}
+
+#[test]
+fn clients_stay_connected_while_their_disks_gather_on_one_thread() {
+    let cluster = Cluster::plan(3, &[("gateway-threads", "3")]).launch();
+    let open = |nth| {
+        cluster.run(&format!("disk create vm{nth} --size 16M"));
+        cluster.connect(0, &format!("vm{nth}"))
+    };
+    let clients = RefCell::new(Vec::from_iter((0..3).map(open).map(|client| (client, vec![0; BLOCK]))));
+    let overwrite = || {
+        for (client, last) in clients.borrow_mut().iter_mut() {
+            assert_eq!(client.read(0, BLOCK).unwrap(), *last);
+            *last = pattern(BLOCK);
+            client.write(0, last).unwrap();
+        }
+        cluster.metric(0, "relocations_total")
+    };
+    until("two disks to join the third", overwrite, |&moves| moves >= 2);
+    overwrite();
+    assert_eq!(cluster.metric(0, "attached_disks"), 3);
 }
 
 #[test]

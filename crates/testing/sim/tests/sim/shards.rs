@@ -119,7 +119,8 @@ fn calm_disks_gather_on_one_thread_and_leave_it_when_it_is_full() {
         assert_eq!(moves_within(secs(4)).await, SHARDS as u64 - 1);
         assert_eq!(moves_within(secs(4)).await, 0);
         cluster.server(0).process.set_busy_share(1.0);
-        assert_eq!(moves_within(secs(4)).await, SHARDS as u64 - 1);
+        // Two go to a second thread, and then one of each pair goes on.
+        assert_eq!(moves_within(secs(4)).await, 4);
         assert_eq!(moves_within(secs(4)).await, 0);
     });
 }
