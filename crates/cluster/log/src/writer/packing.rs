@@ -29,7 +29,7 @@ impl Writer {
     }
 
     pub fn can_be_packed(&self) -> bool {
-        self.is_in_place() && self.committed() == self.last()
+        self.is_in_place() && self.shared.state.borrow().tail.is_committed()
     }
 
     /// Ends its turn on this thread, and tells the keepers nothing.
