@@ -24,6 +24,7 @@ pub use client::{
     Fault, Inspection, Inspections, Loss, Needed, Needs, Objects, ReadError, Remains, StagedWrite, Staging,
     Stagings, StoreError, Terms, Unsure, Urgency,
 };
+pub use collect::{AuditCost, Audited, CheckpointId};
 use kelpie_drives::Drives;
 use kelpie_env::{Folder, Instant, Pacer, Role, Signal};
 use kelpie_epoch::Usage;
@@ -46,6 +47,12 @@ const STAGING_NODES: usize = 5;
 pub trait Auditor {
     /// Frees whatever of these copies can be proved dead. It may do nothing if proof can't be had.
     fn audit(&self, objects: Vec<ObjectId>) -> kelpie_env::Local<'_, ()>;
+
+    /// The same for the first few of one disk's copies, so that the caller can pace the work.
+    fn audit_first(&self, objects: Vec<ObjectId>) -> kelpie_env::Local<'_, Audited>;
+
+    /// Of a committed checkpoint of the disk, most likely the newest.
+    fn checkpoint_id(&self, disk: DiskId) -> kelpie_env::Local<'_, Option<CheckpointId>>;
 
     /// Whether any inode may need one of these writes to the object. `None` if that can't be told yet.
     fn needs_any(

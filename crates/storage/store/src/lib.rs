@@ -73,7 +73,7 @@ pub use verify::{CopyDamage, OnDamage, Verified, VerifyCursor};
 pub const FILE_PREFIX: &str = "store-";
 
 /// What is known of a copy without reading the drive.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct CopyInfo {
     pub object: ObjectId,
     pub coverage: Coverage,

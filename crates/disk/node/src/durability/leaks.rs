@@ -1,12 +1,13 @@
 //! Copies against inodes: finding, and freeing, what no inode names.
 
+use std::cell::Cell;
 use std::rc::Rc;
 use std::time::Duration;
 
 use futures::{StreamExt, stream};
 use kelpie_epoch::{Member, State};
 use kelpie_gateway::Judgement;
-use kelpie_holder::{Garbage, Holder};
+use kelpie_holder::{Audited, Garbage, Holder};
 use kelpie_node_api::CheckReport;
 use kelpie_peers::{AnyWay, Call, Handling, Kind, policy};
 use kelpie_types::{NodeId, ObjectId, Position};
@@ -75,6 +76,10 @@ impl LeakFinder {
         self.leaks_among(&objects, true).await;
     }
 
+    pub async fn audit_first(&self, objects: &[ObjectId]) -> Audited {
+        self.leaks_among_first(objects, true).await.0
+    }
+
     pub async fn check_all_for_leaks(&self, repair: bool) -> CheckReport {
         let view = self.cx.peers.view();
         let up = view.members.iter().filter(|member| member.state == State::Up);
@@ -140,35 +145,44 @@ impl LeakFinder {
         let (mut leaks, mut unjudged) = (Vec::new(), 0);
         let mut rest = objects;
         while let Some(objects) = rest.chunk_by(|a, b| a.disk == b.disk).next() {
-            let losses_accepted = self.cx.peers.view().losses_accepted;
-            let judgement = self.cx.gateway.judge(objects[0].disk, objects).await;
-            // A salvage may have given up the checkpoint that it went by.
-            let Some(judgement) =
-                judgement.filter(|_| self.cx.peers.view().losses_accepted == losses_accepted)
-            else {
-                unjudged += objects.len() as u64;
-                rest = &rest[objects.len()..];
-                continue;
-            };
-            if repair {
-                self.dispute_undone_writes(&judgement).await;
-            }
-            rest = &rest[judgement.judged..];
-            if let Some(root) = judgement.deleted_root.filter(|_| repair) {
-                self.reclaimer.note_deleted_snapshot(root);
-            }
-            let objects = objects.to_vec();
-            let find = move |there: Rc<HolderThread>| async move {
-                leaks_in(&there.holder, &objects, judgement, repair).await
-            };
-            leaks.extend(self.cx.holder.ask(find).await);
+            let (audited, found) = self.leaks_among_first(objects, repair).await;
+            unjudged += if found.is_none() { audited.count as u64 } else { 0 };
+            leaks.extend(found.into_iter().flatten());
+            rest = &rest[audited.count..];
         }
         (leaks, unjudged)
     }
 
+    /// The same for the first few of one disk's copies. There is no list if they couldn't be judged.
+    async fn leaks_among_first(
+        &self,
+        objects: &[ObjectId],
+        repair: bool,
+    ) -> (Audited, Option<Vec<ObjectId>>) {
+        let (losses_accepted, cost) = (self.cx.peers.view().losses_accepted, Cell::default());
+        let judgement = self.cx.gateway.judge(objects[0].disk, objects, &cost).await;
+        // A salvage may have given up the checkpoint that it went by.
+        let Some(judgement) = judgement.filter(|_| self.cx.peers.view().losses_accepted == losses_accepted)
+        else {
+            return (Audited { count: objects.len(), cost: cost.get(), clean_by: None }, None);
+        };
+        let has_undone_writes = repair && self.dispute_undone_writes(&judgement).await;
+        if let Some(root) = judgement.deleted_root.filter(|_| repair) {
+            self.reclaimer.note_deleted_snapshot(root);
+        }
+        let (count, basis, objects) = (judgement.judged, judgement.basis, objects.to_vec());
+        let find = move |there: Rc<HolderThread>| async move {
+            leaks_in(&there.holder, &objects, judgement, repair).await
+        };
+        let (leaks, is_all_seen) = self.cx.holder.ask(find).await;
+        let clean_by = basis.filter(|_| leaks.is_empty() && is_all_seen && !has_undone_writes);
+        (Audited { count, cost: cost.get(), clean_by }, Some(leaks))
+    }
+
     /// A drive from after a restored backup may turn up at any time, and no survey follows that. Its copies have writes
     /// beyond what their ended branch names, and so do the others once they have been filled from them.
-    async fn dispute_undone_writes(&self, judgement: &Judgement) {
+    /// Says whether any copy has such writes.
+    async fn dispute_undone_writes(&self, judgement: &Judgement) -> bool {
         let of_ended_branches = judgement.garbage.iter().filter_map(|garbage| match garbage {
             Garbage::Blocks { object, as_of: Position(u64::MAX), pins, .. } if !pins.is_empty() => {
                 Some((*object, pins.clone()))
@@ -177,7 +191,7 @@ impl LeakFinder {
         });
         let mut suspects = Vec::from_iter(of_ended_branches);
         if suspects.is_empty() {
-            return;
+            return false;
         }
         let with_later_writes = self.cx.holder.read(move |there| {
             suspects.retain(|(object, pins)| {
@@ -196,18 +210,21 @@ impl LeakFinder {
                 objects.dispute(object).await;
             }
         };
-        stream::iter(with_later_writes.await).for_each_concurrent(OBJECTS_AT_ONCE, dispute).await;
+        let suspects = with_later_writes.await;
+        let has_any = !suspects.is_empty();
+        stream::iter(suspects).for_each_concurrent(OBJECTS_AT_ONCE, dispute).await;
+        has_any
     }
 }
 
-/// Which of one disk's `objects` hold some of this garbage. It runs on the holder's thread.
+/// Which of one disk's `objects` hold some of this garbage, and whether all could be read. It runs on the holder's thread.
 async fn leaks_in(
     holder: &Holder,
     objects: &[ObjectId],
     judgement: Judgement,
     repair: bool,
-) -> Vec<ObjectId> {
-    let (store, mut leaks) = (holder.store(), Vec::new());
+) -> (Vec<ObjectId>, bool) {
+    let (store, mut leaks, mut is_all_seen) = (holder.store(), Vec::new(), true);
     let mut spared = Vec::new();
     for write in &judgement.left_behind {
         if !(repair && holder.pass_on(write).await) {
@@ -227,7 +244,10 @@ async fn leaks_in(
                     Ok(1..) => leaks.push(*object),
                     // A damaged block that nothing needs takes no room, but no other copy will replace it.
                     Ok(0) if store.info(*object).is_some_and(|copy| copy.damaged) => {}
-                    _ => continue,
+                    outcome => {
+                        is_all_seen &= outcome.is_ok();
+                        continue;
+                    }
                 }
             }
         }
@@ -235,5 +255,5 @@ async fn leaks_in(
             holder.discard(garbage).await;
         }
     }
-    leaks
+    (leaks, is_all_seen)
 }

@@ -14,7 +14,7 @@ use bytes::Bytes;
 use kelpie_drives::{Config, Drives, StartError};
 use kelpie_env::{Address, Env, Files, Folder, Instant, Local, Message, Remote, Role, Rt, Service, Thread};
 use kelpie_epoch::{Epoch, View, Views};
-use kelpie_holder::{Auditor, Holder, HolderReport};
+use kelpie_holder::{Audited, Auditor, CheckpointId, Holder, HolderReport};
 use kelpie_membership::Membership;
 use kelpie_node_api::DriveStatus;
 use kelpie_peers::{Egress, Peers, Sent, Sibling};
@@ -87,18 +87,23 @@ impl Service for HolderThread {
 
 impl Auditor for HolderThread {
     fn audit(&self, objects: Vec<ObjectId>) -> Local<'_, ()> {
-        let node = self.node.get().expect("it is told of the node before it runs");
-        Box::pin(node.ask(async move |node| node.parts.leaks.audit(objects).await))
+        Box::pin(self.node().ask(async move |node| node.parts.leaks.audit(objects).await))
+    }
+
+    fn audit_first(&self, objects: Vec<ObjectId>) -> Local<'_, Audited> {
+        Box::pin(self.node().ask(async move |node| node.parts.leaks.audit_first(&objects).await))
+    }
+
+    fn checkpoint_id(&self, disk: DiskId) -> Local<'_, Option<CheckpointId>> {
+        Box::pin(self.node().ask(async move |node| node.cx.gateway.checkpoint_id(disk).await))
     }
 
     fn needs_any(&self, object: ObjectId, writes: Vec<(u16, Position)>) -> Local<'_, Option<bool>> {
-        let node = self.node.get().expect("it is told of the node before it runs");
-        Box::pin(node.ask(async move |node| node.parts.inventories.needs_any(object, &writes).await))
+        Box::pin(self.node().ask(async move |node| node.parts.inventories.needs_any(object, &writes).await))
     }
 
     fn salvaged_at(&self, disk: DiskId, losses_accepted: u64) -> Local<'_, Option<Position>> {
-        let node = self.node.get().expect("it is told of the node before it runs");
-        Box::pin(node.ask(async move |node| {
+        Box::pin(self.node().ask(async move |node| {
             // In this order, so that a salvage which ends between the two is seen by the second.
             (!node.cx.logs.may_need_salvage(disk.into(), losses_accepted).await).then_some(())?;
             let salvages = node.cx.logs.salvages(disk.into()).await.ok()?;
@@ -179,6 +184,10 @@ impl HolderThread {
         self.holder.store().set_cluster(epoch.cluster);
         self.holder.store().note_losses(!epoch.losses.is_empty(), epoch.losses.is_grave());
         self.views.send_replace(View::new(epoch));
+    }
+
+    fn node(&self) -> &Remote<Node> {
+        self.node.get().expect("it is told of the node before it runs")
     }
 
     pub fn rt(&self) -> &Rt {
