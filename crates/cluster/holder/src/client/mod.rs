@@ -16,10 +16,12 @@ mod write_back;
 
 use std::cell::Cell;
 use std::collections::BTreeMap;
+use std::future::poll_fn;
 use std::rc::Rc;
+use std::task::Poll;
 
 pub use check::{Fault, Inspection, Inspections};
-use futures::{FutureExt, StreamExt, stream};
+use futures::{StreamExt, stream};
 use kelpie_env::race;
 use kelpie_epoch::{State, View};
 use kelpie_peers::{Batcher, Batching, Peers};
@@ -119,9 +121,11 @@ impl Objects {
 
     async fn free_on(&self, node: NodeId, garbage: Vec<&Garbage>, proved_in: &View) {
         // It may have been restored, to a time when all this was needed.
-        let mut views = self.peers.views();
-        let has_rebooted =
-            views.wait_for(|it| it.keeper_incarnation(node) != proved_in.keeper_incarnation(node));
+        // Looking whenever the call is polled is enough to keep it from being sent again.
+        let has_rebooted = poll_fn(|_| {
+            let is_same = self.peers.view().keeper_incarnation(node) == proved_in.keeper_incarnation(node);
+            if is_same { Poll::Pending } else { Poll::Ready(()) }
+        });
         let send = async {
             for garbage in self.peers.batches(&garbage, |garbage| FREE_OVERHEAD + codec::size(garbage)) {
                 let free = Free(garbage.iter().copied().cloned().collect());
@@ -130,6 +134,6 @@ impl Objects {
                 }
             }
         };
-        race(has_rebooted.map(drop), send).await;
+        race(has_rebooted, send).await;
     }
 }
