@@ -60,6 +60,8 @@ pub(crate) struct Share {
     held: u64,
     /// The bytes of its tail that aren't in memory.
     shed: u64,
+    /// Of what it holds, this is for rewriting the pages that earlier checkpoints patched. It is no part of the tail.
+    rewriting: u64,
 }
 
 impl Budget {
@@ -97,7 +99,7 @@ impl Budget {
     }
 
     pub fn share(self: &Arc<Self>) -> Share {
-        Share { budget: self.clone(), held: 0, shed: 0 }
+        Share { budget: self.clone(), held: 0, shed: 0, rewriting: 0 }
     }
 }
 
@@ -106,7 +108,7 @@ impl Share {
     pub fn fullness(&self) -> f64 {
         let free = self.budget.size.saturating_sub(self.budget.used());
         let of_memory = self.held as f64 / (2 * free).max(1) as f64;
-        of_memory.max((self.held + self.shed) as f64 / TAIL_MAX as f64)
+        of_memory.max((self.held + self.shed).saturating_sub(self.rewriting) as f64 / TAIL_MAX as f64)
     }
 
     /// Whether a disk's own writes could have come to so many bytes, once its `earlier` share has been given back.
@@ -125,6 +127,10 @@ impl Share {
 
     pub fn set_shed(&mut self, bytes: u64) {
         self.shed = bytes;
+    }
+
+    pub fn set_rewriting(&mut self, bytes: u64) {
+        self.rewriting = bytes;
     }
 
     /// Whether the disk holds enough to be written back.

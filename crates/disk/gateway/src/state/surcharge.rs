@@ -38,6 +38,8 @@ pub(super) struct Surcharges {
     page_bytes: u64,
     /// The newest record that has the inode stored.
     stored_at: Position,
+    /// The record that pays for rewriting the pages that earlier checkpoints patched, and what it owes for that.
+    rewriting: (Position, u64),
 }
 
 impl Surcharges {
@@ -55,7 +57,11 @@ impl Surcharges {
                 let is_first = std::mem::replace(&mut self.stored_at, step.position) <= base.through;
                 let patched = if is_first { COPIES_OF_A_PAGE * base.meta.inode.rewrite_bytes() } else { 0 };
                 let root = if std::mem::take(&mut self.edited).is_empty() { 0 } else { ROOT_COST };
-                self.pay_for_pages(patched + root)
+                let cost = self.pay_for_pages(patched + root);
+                if is_first {
+                    self.rewriting = (step.position, cost.min(patched));
+                }
+                cost
             }
             _ => 0,
         };
@@ -73,11 +79,19 @@ impl Surcharges {
         self.owed.iter().map(|(_, cost)| cost).sum()
     }
 
+    /// The part of [`Self::owed`] that comes in one lump, and isn't for the tail's own records.
+    pub fn rewriting(&self) -> u64 {
+        self.rewriting.1
+    }
+
     /// Gives the sum for the records up to `through`, which is no longer owed.
     pub fn settle(&mut self, through: Position) -> u64 {
         let count = self.owed.partition_point(|&(position, _)| position <= through);
         let sum = self.owed.drain(..count).map(|(_, cost)| cost).sum();
         self.owed.shrink_to_fit();
+        if self.rewriting.0 <= through {
+            self.rewriting.1 = 0;
+        }
         sum
     }
 
