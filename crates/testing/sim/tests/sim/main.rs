@@ -32,6 +32,7 @@ mod incumbents;
 mod inodes;
 mod insight;
 mod interrupted_resumes;
+mod large_disks;
 mod last_frames;
 mod late_changes;
 mod late_holders;

@@ -1,0 +1,59 @@
+//! Work that grows with a disk stays out of its guest's way, and isn't repeated while the disk is idle.
+
+use futures::future::join_all;
+use kelpie_node_api::{Control, DiskCommand};
+use kelpie_peers::Kind;
+use kelpie_sim::{Cluster, Guest, Layout};
+
+use crate::confirming::calls;
+use crate::rig::*;
+
+async fn create_huge(cluster: &Cluster) -> Guest {
+    execute(cluster, "disk", DiskCommand::Create { size: 16 << 40 }).await;
+    cluster.server(0).open("disk").await.unwrap()
+}
+
+/// Bug 3460. Each write has a page of the inode to itself.
+#[test]
+fn storing_a_huge_disks_inode_holds_up_no_write() {
+    Cluster::simulate(0, Layout { cache_size: 256 << 20, ..Layout::of(5) }, async |cluster| {
+        let guest = create_huge(&cluster).await;
+        for batch in 0..500 {
+            join_all((0..20).map(|nth| write_block(&guest, (20 * batch + nth) << 30, 1))).await;
+            cluster.sleep(secs(1) / 100).await;
+        }
+        let metrics = cluster.server(0).call(async |node| node.metrics().await).await.unwrap();
+        assert!(metrics.checkpoint_bytes > 16 << 20, "the inode was never stored");
+        assert_eq!(metrics.throttled_writes, 0);
+    });
+}
+
+/// Bug 3461.
+#[test]
+fn audits_skip_a_disk_until_it_changes() {
+    const SLOTS: u64 = 1000;
+    Cluster::simulate(0, Layout::of(3), async |cluster| {
+        let guest = create_huge(&cluster).await;
+        write_slots(&guest, SLOTS, 1).await;
+        snapshot(&cluster, "disk", "old").await;
+        write_slots(&guest, SLOTS / 10, 2).await;
+        cluster.sleep(secs(120)).await;
+
+        // A round takes over 20 s, and judging this disk takes a checkpoint for each of eight batches or more.
+        let before = calls(&cluster, 1, "readmark").await;
+        cluster.sleep(secs(120)).await;
+        let marks = calls(&cluster, 1, "readmark").await - before;
+        assert!(marks <= 12, "{marks} checkpoints were read");
+
+        let leaked = async || {
+            let report = cluster.server(0).call(async |node| node.check_leaks(false).await).await;
+            report.unwrap().unwrap().leaked
+        };
+        cluster.world.lose_calls_to(Some(Kind::Free as u8));
+        execute(&cluster, "disk", DiskCommand::DeleteSnapshot { snapshot: "old".into() }).await;
+        cluster.sleep(QUIET).await;
+        assert!(leaked().await > 0, "there is nothing for the audits to find");
+        cluster.sleep(secs(120)).await;
+        assert_eq!(leaked().await, 0);
+    });
+}
