@@ -27,6 +27,8 @@ pub enum Feature {
     StampedSegments,
     /// Labels on snapshots and on disks that are being made, clones of a disk, and a deleted disk that keeps its snapshots.
     Provisioning,
+    /// Disks whose ids say that they are striped, and the catalog's record that hands such an id out.
+    StripedDisks,
 }
 
 impl Feature {
@@ -38,6 +40,7 @@ impl Feature {
             Self::StampedSegments => 12,
             Self::Provisioning => 12,
             Self::Machines | Self::Devices => 12,
+            Self::StripedDisks => 12,
             Self::LeakedSecrets | Self::FreshTokens => 12,
         }
     }

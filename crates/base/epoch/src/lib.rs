@@ -24,7 +24,7 @@ pub use balance::{Balancer, Plan, Usage, initial_weight};
 pub use features::Feature;
 use kelpie_env::Address;
 use kelpie_types::{COPIES, ClusterId, EpochId, Eras, Incarnation, Life, Lineage, NodeId};
-pub use placement::Nodes;
+pub use placement::{LOOK_UP_COST, Nodes};
 pub use racks::RackLoss;
 pub use release::{NEWEST_FORMAT, OLDEST_FORMAT, Release};
 pub use secrets::{OldSecret, RetiredSecrets, SecretId};

@@ -14,7 +14,7 @@
 
 use std::cell::RefCell;
 
-use kelpie_types::{COPIES, KEEPERS, Map, NodeId, Partition, Set};
+use kelpie_types::{COPIES, DiskLayout, KEEPERS, Map, NodeId, Partition, Set};
 use smallvec::SmallVec;
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -23,6 +23,8 @@ use crate::{Epoch, State, View};
 /// A short list of nodes, best first.
 pub type Nodes = SmallVec<[NodeId; 8]>;
 
+/// A look-up among hundreds of nodes, in the units of a [`kelpie_env::YieldBudget`].
+pub const LOOK_UP_COST: usize = 12;
 /// The mean length of a shortlist.
 const SHORTLIST: f64 = 14.0;
 
@@ -53,10 +55,17 @@ struct Ticket {
 
 impl Ticket {
     /// Two rounds of SplitMix64's mixing. Every node must compute exactly this.
+    ///
+    /// The stripes of a span share one hash, but for its top five bits, which take each value once, in an order of
+    /// the node's own. That is a Latin hypercube: any one stripe is placed as by a hash of its own, but no node is
+    /// lucky in many. So 32 partitions fill six hosts about as evenly as 100 would.
     fn hash(&self, partition: Partition) -> u64 {
-        let mut hash = self.seed ^ u64::from(partition.0).wrapping_mul(0x9e37_79b9_7f4a_7c15);
+        let (span, stripe) = partition.split();
+        let mut hash = self.seed ^ u64::from(span.0).wrapping_mul(0x9e37_79b9_7f4a_7c15);
         hash = (hash ^ hash >> 30).wrapping_mul(0xbf58_476d_1ce4_e5b9);
-        (hash ^ hash >> 27).wrapping_mul(0x94d0_49bb_1331_11eb)
+        hash = (hash ^ hash >> 27).wrapping_mul(0x94d0_49bb_1331_11eb);
+        let step = u64::from(stripe) << (u64::BITS - DiskLayout::STRIPES.ilog2());
+        hash ^ step.wrapping_mul(hash | 1)
     }
 }
 
@@ -382,7 +391,8 @@ mod tests {
                 (host, rack % racks, 1 + weight % weights, state)
             }));
             let among = if only_up { Among::Up } else { Among::All };
-            for partition in (0..100).map(Partition) {
+            let stripes = kelpie_types::DiskId(0x110).partitions(1).unwrap();
+            for partition in (0..70).map(Partition).chain(stripes) {
                 prop_assert!(matches_full_ranking(&table, partition, count, among));
             }
         }

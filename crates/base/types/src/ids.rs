@@ -3,7 +3,6 @@
 use std::fmt;
 
 use serde::{Deserialize, Serialize};
-use xxhash_rust::xxh3::xxh3_64;
 
 macro_rules! id {
     ($(#[$doc:meta])* $name:ident($inner:ty), $format:literal) => {
@@ -70,7 +69,8 @@ id!(
     Incarnation(u64), "{:016x}"
 );
 id!(
-    /// A disk. Its catalog shard hands out each id once, and never one below [`DiskId::FIRST`].
+    /// A disk. Its catalog shard hands out each id once, and never one below [`DiskId::FIRST`]. It tells the
+    /// disk's [layout](crate::DiskLayout).
     DiskId(u64), "d{:x}"
 );
 id!(
@@ -159,17 +159,9 @@ impl LogId {
         (self.0 >= DiskId::FIRST.0).then_some(DiskId(self.0))
     }
 
+    /// A disk's layout is about its objects alone, and has no part in this.
     pub fn partition(self) -> Partition {
-        Partition::of(&self.0.to_le_bytes())
-    }
-}
-
-impl Partition {
-    /// Enough for 600 hosts to fill evenly; see `journal/placement.md`.
-    pub const COUNT: u32 = 1 << 18;
-
-    fn of(key: &[u8]) -> Self {
-        Self((xxh3_64(key) % u64::from(Self::COUNT)) as u32)
+        Partition::of(&(self.0 & !crate::layout::LAYOUT_MASK).to_le_bytes())
     }
 }
 
@@ -249,10 +241,7 @@ impl ObjectId {
 
     /// Depends on disk and slot alone, so a slot stays with its holders through every rebirth and branch.
     pub fn partition(&self) -> Partition {
-        let mut key = [0; 12];
-        key[..8].copy_from_slice(&self.disk.0.to_le_bytes());
-        key[8..].copy_from_slice(&self.slot.0.to_le_bytes());
-        Partition::of(&key)
+        self.disk.partition_of(self.slot)
     }
 }
 

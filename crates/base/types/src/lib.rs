@@ -5,6 +5,7 @@ pub mod codec;
 mod coverage;
 mod era;
 mod ids;
+mod layout;
 mod mask;
 mod recent;
 mod run;
@@ -18,6 +19,7 @@ pub use era::{EpochId, Era, EraId, Eras, FORCED_LEAP, History, Lineage, Provenan
 pub use ids::{
     Branch, ClusterId, DiskId, Incarnation, Life, LogId, NodeId, ObjectId, Origin, Partition, Position, Slot,
 };
+pub use layout::DiskLayout;
 pub use mask::{BlockMask, MASK_WORDS};
 pub use recent::{Novelty, Recent};
 pub use run::{BlockRun, BlockRuns};

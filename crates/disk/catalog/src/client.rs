@@ -6,13 +6,14 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use kelpie_env::Instant;
+use kelpie_epoch::Feature;
 use kelpie_log::Unanswered;
 use kelpie_node_api::{DiskFilter, DiskSummary, Error, Refusal, SnapshotFilter, Ticket};
-use kelpie_types::{Branch, DiskId, LogId, Position, codec};
+use kelpie_types::{Branch, DiskId, DiskLayout, LogId, Position, codec};
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::messages::{Answer, Change, Query, Request};
-use crate::shard::{ID_STRIDE, Shard, SnapshotDigest, Term};
+use crate::shard::{Shard, SnapshotDigest, Term};
 use crate::{Catalog, Fate, Listed, Listing, Recalled, SHARDS};
 
 /// So many fit in a query.
@@ -33,7 +34,7 @@ pub fn shard_of_name(name: &str) -> LogId {
 }
 
 pub(crate) fn shard_of_disk(disk: DiskId) -> LogId {
-    LogId(disk.0 % ID_STRIDE)
+    LogId(disk.0 % SHARDS)
 }
 
 impl Catalog {
@@ -279,7 +280,11 @@ impl Catalog {
     ) -> Result<DiskId, Error> {
         let shard = shard_of_name(&draft.name);
         let limit = self.peers.rt().bounds().disks_per_shard as u64;
-        match self.ask(shard, self.rationed(Change::Reserve(draft.into()), prefix), deadline).await {
+        let change = match self.peers.view().allows(Feature::StripedDisks) {
+            true => Change::ReserveAs(draft.into(), DiskLayout::Striped),
+            false => Change::Reserve(draft.into()),
+        };
+        match self.ask(shard, self.rationed(change, prefix), deadline).await {
             Ok(Answer::Reserved(disk)) => Ok(disk),
             Ok(Answer::Full) => Err(Refusal::TooManyDisks { limit }.into()),
             // At worst an id was drawn, which lapses by itself.

@@ -6,7 +6,7 @@ use std::ops::Range;
 use kelpie_log::Claim;
 use kelpie_node_api::{DiskFilter, DiskSummary, Error, Labels, Parent, check_name, check_new_labels};
 use kelpie_peers::{Call, Handling, Kind};
-use kelpie_types::{Branch, DiskId, LogId, Position, codec};
+use kelpie_types::{Branch, DiskId, DiskLayout, LogId, Position, codec};
 use serde::{Deserialize, Serialize};
 
 use crate::shard::{SnapshotDigest, Term};
@@ -30,7 +30,7 @@ impl Call for Request {
     fn is_well_formed(&self) -> bool {
         let is_valid = match self.query.change() {
             Some(Change::Branched { .. } | Change::SalvagedV9 { .. } | Change::UpdateV9(..)) => false,
-            Some(Change::Reserve(draft)) => {
+            Some(Change::Reserve(draft) | Change::ReserveAs(draft, _)) => {
                 let parent = draft.parent.iter().flat_map(|parent| [&parent.disk, &parent.snapshot]);
                 // The clone of a disk names no snapshot.
                 parent
@@ -148,6 +148,7 @@ pub(crate) enum NamingChange {
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) enum Change {
+    /// For a scattered disk.
     Reserve(Draft),
     Publish {
         disk: DiskId,
@@ -219,6 +220,7 @@ pub(crate) enum Change {
         digest: SnapshotDigest,
         room: u64,
     },
+    ReserveAs(Draft, DiskLayout),
 }
 
 impl Change {
@@ -227,6 +229,7 @@ impl Change {
         use NamingChange::{BeginRename, Disown, EndRename, Label, LabelDraft, Link, Unlink, Unlinked};
         match self {
             Self::Reserve(_)
+            | Self::ReserveAs(..)
             | Self::Naming(BeginRename { .. } | Link { .. } | Label { .. } | LabelDraft { .. }) => {
                 Claim::Grow
             }

@@ -67,7 +67,7 @@ impl Owned {
         };
         // Decided here and not by the shard, so that its log replays whatever the limit has become since.
         let is_full = self.shard.borrow().entries() + held >= rt.bounds().disks_per_shard;
-        if is_full && matches!(query, Query::Change(Change::Reserve(_))) {
+        if is_full && matches!(query, Query::Change(Change::Reserve(_) | Change::ReserveAs(..))) {
             rt.reached(Bound::DisksPerShard);
             return self.commit().await.map(|()| Answer::Full);
         }

@@ -280,6 +280,18 @@ impl Cluster {
         self.start(index);
     }
 
+    /// Restarts a healthy cluster into this release, and raises its format.
+    pub async fn upgrade(&self) {
+        self.newest_format.set(kelpie_membership::Release::this().newest_format);
+        for index in self.nodes() {
+            self.server(index).shut_down().await;
+            self.start(index);
+            self.until_healthy(FORMING).await;
+        }
+        assert_eq!(self.server(0).administer(ClusterCommand::Upgrade).await, Some(Ok(())));
+        self.until_healthy(FORMING).await;
+    }
+
     /// Starts the node as the first of a new cluster. Its folder must be empty.
     pub fn found(&self, index: usize) {
         self.boot(index, true);

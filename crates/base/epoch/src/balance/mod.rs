@@ -7,17 +7,20 @@
 mod targets;
 
 use kelpie_env::YieldBudget;
-use kelpie_types::{BLOCK_SIZE, BLOCKS_PER_OBJECT, Map, NodeId, Partition};
+use kelpie_types::{Map, NodeId, OBJECT_SIZE, Partition};
 
-use crate::placement::Layout;
-use crate::{Epoch, Member, View};
+use crate::placement::{LOOK_UP_COST, Layout};
+use crate::{Epoch, Feature, Member, View};
 
 /// A node may be off its target by this much of its capacity, so any two are within twice that of each other.
 const TOLERANCE: f64 = 0.02;
 /// Data moves in whole objects, so aiming closer than a few of them would never end.
-const TOLERANCE_BYTES_MIN: f64 = (3 * BLOCKS_PER_OBJECT * BLOCK_SIZE) as f64;
+const TOLERANCE_BYTES_MIN: f64 = (3 * OBJECT_SIZE) as f64;
 /// For the same data on the same nodes. Each further plan doubles those bytes.
 const PLANS_EXPECTED: u32 = 2;
+/// A node that is within this many partitions of its share is left alone. New weights would only swap some for others
+/// at random, which is costly where those are a few disks' stripes.
+const NOISE_PARTITIONS: f64 = 5.0;
 /// A fit goes on until every node is within this part of its tolerance, so that the next is long in coming.
 const FIT_PRECISION: f64 = 0.25;
 const FIT_ROUNDS_MAX: usize = 24;
@@ -33,8 +36,6 @@ const NEARLY_FULL: f64 = 0.85;
 const DENSITY_MAX: f64 = 4.0 / 3.0;
 /// Counting this many partitions for each node gives its share to within 0.6%.
 const SAMPLES_PER_NODE: usize = 8192;
-/// A look-up among hundreds of nodes, in the units of a [`YieldBudget`].
-const LOOK_UP_COST: usize = 12;
 
 /// A new member's automatic weight: its capacity in MiB. Only five bits are kept, so that like hosts weigh alike.
 pub fn initial_weight(capacity: u64) -> u32 {
@@ -86,6 +87,7 @@ pub type Plan = Vec<(NodeId, u32)>;
 pub struct Balancer {
     /// The size of each node's partitions over that of all, as measured when no data was on its way.
     densities: Map<NodeId, f64>,
+    partition_bytes: f64,
     /// How many fits have been called for since the last that gave a plan, and the epoch of the last that was tried.
     futile_fits: u32,
     fitted_in: u64,
@@ -114,6 +116,11 @@ fn placed(epoch: &Epoch) -> Vec<&Member> {
 }
 
 impl Balancer {
+    /// Takes the size of a partition from any one node's.
+    pub fn note_partitions(&mut self, count: usize, usage: Usage) {
+        self.partition_bytes = usage.used as f64 / count.max(1) as f64;
+    }
+
     /// The weights to change, if any. A node without a `usage` keeps its share.
     ///
     /// Unless the cluster `is_settled`, usage counts copies that are about to be dropped and lacks others, and repair
@@ -136,8 +143,13 @@ impl Balancer {
         let lump = TOLERANCE_BYTES_MIN * f64::from(self.plans_in_run.saturating_sub(PLANS_EXPECTED)).exp2();
         self.densities.retain(|&node, _| view.member(node).is_some());
         if is_settled {
-            let densities =
-                known().map(|(member, share, usage)| (member.id, density(usage, share * all_data, lump)));
+            let noise = if view.allows(Feature::StripedDisks) {
+                NOISE_PARTITIONS * self.partition_bytes
+            } else {
+                0.0
+            };
+            let densities = known()
+                .map(|(member, share, usage)| (member.id, density(usage, share * all_data, lump, noise)));
             self.densities = densities.collect();
         }
         let density = |member: &Member| self.densities.get(&member.id).copied().unwrap_or(1.0);
@@ -212,9 +224,12 @@ fn is_same_task(before: &Map<NodeId, (Usage, u64)>, now: &Map<NodeId, (Usage, u6
     before.len() == now.len() && now.iter().all(is_alike) && is_close(used(before), used(now))
 }
 
-/// A few objects say little, so this leans towards 1 while there are no more.
-fn density(usage: &Usage, expected: f64, lump: f64) -> f64 {
-    let ratio = (usage.used as f64 + lump) / (expected + lump);
+/// A few objects say little, so this leans towards 1 while there are no more. `noise` is passed over, unless the node
+/// is short of room.
+fn density(usage: &Usage, expected: f64, lump: f64, noise: f64) -> f64 {
+    let excess = usage.used as f64 - expected;
+    let excused = if usage.is_nearly_full() { 0.0 } else { excess.clamp(-noise, noise) };
+    let ratio = (usage.used as f64 - excused + lump) / (expected + lump);
     ratio.clamp(1.0 / DENSITY_MAX, DENSITY_MAX)
 }
 

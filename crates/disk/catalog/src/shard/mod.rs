@@ -15,11 +15,10 @@ mod tests;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
-pub(crate) use ids::ID_STRIDE;
 use ids::Ids;
 pub use ids::is_among;
 use kelpie_node_api::{DiskSummary, Error, Refusal};
-use kelpie_types::{Branch, DiskId, LogId, Novelty, Position, Recent};
+use kelpie_types::{Branch, DiskId, DiskLayout, LogId, Novelty, Position, Recent};
 pub use recall::Recalled;
 use serde::{Deserialize, Serialize};
 pub use snapshots::SnapshotDigest;
@@ -189,7 +188,10 @@ impl Shard {
     /// Any change may be repeated, or come late.
     pub fn apply(&mut self, change: &Change) -> Answer {
         match *change {
-            Change::Reserve(ref draft) => return Answer::Reserved(self.reserve(draft)),
+            Change::Reserve(ref draft) => {
+                return Answer::Reserved(self.reserve(draft, DiskLayout::Scattered));
+            }
+            Change::ReserveAs(ref draft, layout) => return Answer::Reserved(self.reserve(draft, layout)),
             Change::Publish { disk, ref name, ticket, seen } => {
                 return Answer::Published(self.publish(disk, name, ticket, seen));
             }
@@ -239,8 +241,8 @@ impl Shard {
         Answer::Changed
     }
 
-    fn reserve(&mut self, draft: &Draft) -> DiskId {
-        let (disk, mut draft) = (self.ids.hand_out(), draft.clone());
+    fn reserve(&mut self, draft: &Draft, layout: DiskLayout) -> DiskId {
+        let (disk, mut draft) = (self.ids.hand_out(layout), draft.clone());
         draft.id = disk.0;
         let entry = Entry::new(Phase::Creating, draft, Listing::default());
         let replaced = self.entries.insert(disk, entry);

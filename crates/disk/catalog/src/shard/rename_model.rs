@@ -65,7 +65,7 @@ impl World {
         match self.settle(from)? {
             (None, seen) => {
                 let draft = DiskSummary { name: from.into(), ..DiskSummary::default() };
-                let disk = self.shards[home_of(from)].reserve(&draft.into());
+                let disk = self.shards[home_of(from)].reserve(&draft.into(), DiskLayout::Striped);
                 self.send_to_disk(disk, Change::Publish { disk, name: from.into(), ticket, seen }, 0);
             }
             (Some(disk), _) if from == to => self.send_to_disk(disk, Change::Bury(disk, None), 0),

@@ -4,6 +4,7 @@ use kelpie_node_api::Parent;
 use kelpie_types::Position;
 use proptest::prelude::*;
 
+use super::ids::ID_STRIDE;
 use super::*;
 
 fn summary(name: &str, id: u64, parent: Option<Parent>) -> DiskSummary {
@@ -189,6 +190,7 @@ fn the_largest_checkpoint_fits_with_room_to_spare() {
         let parent = Parent { id: u64::MAX, disk: name.clone(), snapshot: name.clone() };
         let disk = shard.reserve(
             &DiskSummary { size: u64::MAX, created: u64::MAX, ..summary(&name, 0, Some(parent)) }.into(),
+            DiskLayout::Striped,
         );
         assert_eq!(shard.publish(disk, &name, !(number as u64), 0), Ok(true));
         let reserved_at = vec![name.clone(), name];
@@ -210,7 +212,7 @@ fn a_late_try_of_a_refused_create_does_not_bar_the_next_one() {
     let seen = shard.removals.count();
     assert_eq!(shard.refuse("a", 1, 0), Ok(false));
     let Change::Reserve(draft) = reserve("a", false) else { unreachable!() };
-    let [first, next] = [(); 2].map(|()| shard.reserve(&draft));
+    let [first, next] = [(); 2].map(|()| shard.reserve(&draft, DiskLayout::Striped));
     assert_eq!(shard.publish(first, "a", 1, 0), Err(Refusal::Superseded.into()));
     assert_eq!(shard.publish(next, "a", 2, seen), Ok(true));
 }
@@ -277,7 +279,7 @@ fn only_the_last_deletions_are_remembered_and_a_repeat_changes_none() {
     let Change::Reserve(draft) = reserve("a", false) else { unreachable!() };
     let mut deletions = Vec::new();
     for ticket in 0..=DELETIONS_REMEMBERED as u64 {
-        let disk = shard.reserve(&draft);
+        let disk = shard.reserve(&draft, DiskLayout::Striped);
         assert_eq!(shard.publish(disk, "a", ticket, shard.removals.count()), Ok(true));
         shard.apply(&Change::Bury(disk, Some(ticket)));
         shard.apply(&Change::Bury(disk, Some(u64::MAX)));
@@ -290,7 +292,7 @@ fn only_the_last_deletions_are_remembered_and_a_repeat_changes_none() {
 fn a_listing_is_asked_for_until_it_has_been_repeated_since_the_last_salvage() {
     let mut shard = Shard::new(LogId(0));
     let Change::Reserve(draft) = reserve("a", false) else { unreachable!() };
-    let disk = shard.reserve(&draft);
+    let disk = shard.reserve(&draft, DiskLayout::Striped);
     shard.publish(disk, "a", 1, 0).unwrap();
     assert_eq!(shard.chores().next(), None);
     shard.apply(&branched(1, Some(1)));
@@ -299,4 +301,52 @@ fn a_listing_is_asked_for_until_it_has_been_repeated_since_the_last_salvage() {
     assert_eq!(Vec::from_iter(shard.chores()), [Chore::Repeat { disk, salvage: 2 }]);
     shard.apply(&Change::Repeated { disk, salvage: 2 });
     assert_eq!(shard.chores().next(), None);
+}
+
+fn new_ids(shard: &mut Shard) -> [DiskId; 2] {
+    DiskLayout::ALL.map(|layout| shard.reserve(&summary("a", 0, None).into(), layout))
+}
+
+#[test]
+fn an_id_tells_its_shard_and_layout_whatever_prefix_was_drawn() {
+    for (log, prefix) in (0..crate::SHARDS).flat_map(|log| [0, 0xff0, !0xf0, u64::MAX].map(|it| (log, it))) {
+        let mut shard = Shard::new(LogId(log));
+        shard.apply(&branched(prefix, None));
+        let ids = new_ids(&mut shard);
+        assert_eq!(ids.map(|disk| disk.0 % ID_STRIDE), [log, log + 16]);
+        assert_eq!(ids.map(DiskId::layout), DiskLayout::ALL);
+        assert!(
+            ids.iter().all(|&disk| shard_of_disk(disk) == LogId(log) && disk.0 < 1 << f64::MANTISSA_DIGITS)
+        );
+        assert!(Shard::decode(&shard.encode()).unwrap().is_possible(LogId(log)));
+    }
+}
+
+#[test]
+fn a_dead_id_says_nothing_of_those_that_differ_only_in_bits_4_to_7() {
+    let mut shard = Shard::new(LogId(3));
+    for dead in new_ids(&mut shard) {
+        shard.apply(&Change::Abandon(dead));
+        assert_eq!(shard.fate(dead), Fate::Dead);
+        assert!((1..16).all(|bits| shard.fate(DiskId(dead.0 ^ bits << 4)) == Fate::Unissued));
+    }
+}
+
+#[test]
+fn a_salvage_looks_for_disks_of_a_layout_that_only_its_lost_records_had() {
+    let mut undone = Shard::new(LogId(3));
+    let kept = new_id(&mut undone, "a");
+    let mut shard = Shard::decode(&undone.encode()).unwrap();
+    let lost = new_ids(&mut undone);
+    shard.apply(&Change::Abandon(kept));
+    shard.apply(&branched(1 << 30, Some(1)));
+    let new = new_ids(&mut shard);
+    let is_sought = |shard: &Shard, disk| shard.ids.in_doubt().iter().any(|ids| is_among(disk, ids));
+    assert!(new.iter().chain([&kept]).all(|&disk| !is_sought(&shard, disk)));
+    for disk in lost {
+        assert!(is_sought(&shard, disk) && shard.fate(disk) == Fate::Creating);
+        shard.relist(&summary("", disk.0, None).into(), &Listing::default());
+        assert!(!is_sought(&shard, disk) && shard.fate(disk) == Fate::Alive);
+    }
+    assert!(shard.is_possible(LogId(3)));
 }

@@ -9,7 +9,7 @@ use std::time::Duration;
 use kelpie_epoch::{Balancer, State, Usage, View};
 use kelpie_membership::Request;
 use kelpie_peers::{Call, Kind, Once, policy};
-use kelpie_types::{COPIES, Map, NodeId, Partition};
+use kelpie_types::{Map, NodeId};
 use serde::{Deserialize, Serialize};
 
 use crate::health::report::NodeReport;
@@ -105,7 +105,12 @@ impl Balancing {
             let report = report.as_ref().filter(|report| !report.holder.is_loading);
             usages.extend(report.map(|report| (member.id, report.holder.usage())));
         }
-        let is_settled = is_settled(view, &reports);
+        // This node's partitions stand for every node's.
+        let own =
+            self.cx.holder.read(|there| (there.holder.store().partitions().len(), there.holder.usage()));
+        let (partitions, usage) = own.await;
+        balancer.note_partitions(partitions, usage);
+        let is_settled = is_settled(view, &reports, partitions);
         let plan = balancer.plan(view, &usages, is_settled).await;
         if plan.is_empty() {
             return is_settled;
@@ -121,14 +126,11 @@ impl Balancing {
 }
 
 /// Whether every node holds what this epoch gives it, and little else.
-fn is_settled(view: &View, reports: &[Option<NodeReport>]) -> bool {
-    let (mut nodes, mut objects, mut unsettled_partitions) = (0.0, 0.0, 0.0);
+fn is_settled(view: &View, reports: &[Option<NodeReport>], partitions_per_node: usize) -> bool {
+    let mut unsettled_partitions = 0.0;
     for (_, report) in view.members.iter().zip(reports).filter(|(member, _)| member.state != State::Out) {
         let Some(report) = report.as_ref().filter(|report| report.epoch == view.number) else { return false };
-        nodes += 1.0;
-        objects += report.holder.objects as f64;
         unsettled_partitions += report.holder.doubted_partitions as f64;
     }
-    let partitions_per_node = f64::min(objects, f64::from(Partition::COUNT) * COPIES as f64) / nodes;
-    unsettled_partitions <= UNSETTLED_MAX * partitions_per_node
+    unsettled_partitions <= UNSETTLED_MAX * partitions_per_node as f64
 }

@@ -130,7 +130,7 @@ fn disks_are_used_attached_created_and_deleted_while_no_epoch_can_be_agreed() {
 fn await_spared_name(cluster: &mut Cluster, disk: &str, lost: &[usize]) {
     // A checkpoint knows a name from its reservation on, so it takes a later disk of the same shard to
     // show that this one's creation is complete there. An id's remainder is its shard.
-    let shard = |name: &str| number(&cluster.run(&format!("disk show {name}"))["id"]) % 256;
+    let shard = |name: &str| number(&cluster.run(&format!("disk show {name}"))["id"]) % 16;
     let later = (0..).map(|n| format!("later{n}")).find(|name| {
         cluster.run(&format!("disk create {name} --size 1M"));
         shard(name) == shard(disk)

@@ -16,6 +16,7 @@ use std::time::Duration;
 pub use bounds::scaled_bounds;
 use futures::future::join_all;
 use kelpie_env::{Bound, BoundCounts, Signal};
+use kelpie_membership::Release;
 use kelpie_node_api::{CheckOptions, Control};
 use nemesis::{Moment, Moments, Nemesis, Replay};
 pub use plan::Extras;
@@ -179,6 +180,11 @@ async fn perform(cluster: Rc<Cluster>, plan: Plan, moments: Moments) -> (Work, V
     let stage = Rc::new(Stage::new(cluster.clone(), plan));
     let mut tenants: Vec<_> =
         (0..stage.plan.all_tenants()).map(|number| Tenant::new(&stage, number)).collect();
+    if cluster.newest_format.get() < Release::this().newest_format {
+        // These keep the old layout. The other tenants' disks, and all later ones and clones, have the new.
+        join_all(tenants.iter_mut().step_by(2).map(Tenant::make_disk)).await;
+        cluster.upgrade().await;
+    }
     let trouble = async {
         let outcome = Nemesis::new(&stage, moments).run().await;
         stage.phase.set(Phase::CatchingUp);

@@ -151,7 +151,11 @@ impl Plan {
         let for_drives = Random::new(seed.rotate_left(48) ^ 5);
         let drives = *for_drives.pick(&[0, 0, 0, 0, 0, 0, 1, 2, 3, 4]);
         let layout = Layout {
-            newest_format: kelpie_membership::Release::this().newest_format,
+            // One seed in three makes its first disks before an upgrade. Drawn apart too.
+            newest_format: match Random::new(seed.rotate_left(40) ^ 9).chance(1.0 / 3.0) {
+                true => kelpie_membership::Release::this().oldest_format,
+                false => kelpie_membership::Release::this().newest_format,
+            },
             older_nodes: 0,
             drives,
             thread_stall_max: Duration::from_millis([0, 1, 8, 50][seed as usize % 4]),

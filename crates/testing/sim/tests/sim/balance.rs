@@ -22,10 +22,14 @@ fn spread(status: &Status) -> f64 {
 
 /// A disk with `mib` in objects of a MiB, written at about 20 MiB/s.
 async fn fill(cluster: &Cluster, mib: u64) -> Guest {
-    execute(cluster, "disk", DiskCommand::Create { size: mib * SLOT }).await;
+    fill_at(cluster, &Vec::from_iter((0..mib).map(|slot| slot * SLOT))).await
+}
+
+async fn fill_at(cluster: &Cluster, offsets: &[u64]) -> Guest {
+    execute(cluster, "disk", DiskCommand::Create { size: offsets.last().unwrap() + SLOT }).await;
     let guest = cluster.server(0).open("disk").await.unwrap();
-    for slot in 0..mib {
-        guest.write(slot * SLOT, block(1).repeat(256)).await.unwrap();
+    for &offset in offsets {
+        guest.write(offset, block(1).repeat(256)).await.unwrap();
         cluster.sleep(secs(1) / 20).await;
     }
     cluster.sleep(QUIET).await;
@@ -36,7 +40,9 @@ async fn fill(cluster: &Cluster, mib: u64) -> Guest {
 fn unequal_hosts_fill_evenly_without_refusing_anything_and_then_the_weights_rest() {
     let drive_sizes = [600, 600, 600, 1200, 1200].map(|mib| mib * MIB).into();
     Cluster::simulate(1, Layout { drive_sizes, ..Layout::of(5) }, async |cluster| {
-        let guest = fill(&cluster, 1000).await;
+        // Each object in a partition of its own. Hosts can't be evened out more finely than by partitions.
+        let offsets = Vec::from_iter((0..1000).map(|nth| nth / 32 * (100 << 30) + nth % 32 * SLOT));
+        let guest = fill_at(&cluster, &offsets).await;
         cluster.sleep(secs(10)).await;
         let before = cluster.until_healthy(RECOVERY).await;
         let moved = before.recovery.bytes_copied / MIB;
@@ -50,7 +56,9 @@ fn unequal_hosts_fill_evenly_without_refusing_anything_and_then_the_weights_rest
         cluster.sleep(secs(60)).await;
         let after = cluster.until_healthy(RECOVERY).await;
         assert!(before.nodes.iter().zip(&after.nodes).all(|(old, new)| old.objects == new.objects));
-        expect_slots(&guest, 1000, 1).await;
+        for offset in offsets {
+            assert_eq!(read_number(&guest, offset).await, 1, "wrong answer at {offset}");
+        }
         expect_three_copies(&cluster, "disk").await;
     });
 }

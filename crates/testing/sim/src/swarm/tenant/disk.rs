@@ -36,7 +36,7 @@ impl Disk {
 
 impl Tenant {
     /// Usually as a clone of any tenant's snapshot. An attempt to clone may come to nothing.
-    pub(super) async fn make_disk(&mut self) {
+    pub async fn make_disk(&mut self) {
         let random = self.stage.random();
         let mut parents = self.stage.known_snapshots();
         parents.retain(|snapshot| !snapshot.doomed.get());
