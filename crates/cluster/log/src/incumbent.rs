@@ -140,6 +140,15 @@ impl Logs {
         }
     }
 
+    /// Step 1 for a node that mustn't disturb a writer, whether or not that answers.
+    pub(crate) async fn probe_for_vacancy(&self, log: LogId) -> Result<Answers, TakeoverError> {
+        let answers = self.poll(log, Purpose::ProbeNearHomes).await;
+        match answers.writer().filter(|&(_, node)| node != self.peers().me()) {
+            Some((_, node)) => Err(TakeoverError::HasWriter { node, cut_off: self.is_cut_off(&answers) }),
+            None => Ok(answers),
+        }
+    }
+
     /// Step 2. The keepers name this node as the writer from here on, so it must own up to that.
     pub(crate) async fn fence(&self, log: LogId, generation: Generation, cut_off: Option<NodeId>) -> Answers {
         self.0.writers.fencing.borrow_mut().insert(log);

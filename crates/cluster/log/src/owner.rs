@@ -46,6 +46,11 @@ impl Logs {
         )
     }
 
+    /// Has the next call for the log's owner go to this node first.
+    pub fn suggest_owner(&self, log: LogId, node: NodeId) {
+        self.0.owner_hints.remember(log, node);
+    }
+
     /// Calls the log's writer, or a keeper that can become it. A reply of `None` means "not me".
     ///
     /// Gives up at `deadline`, or at once if the log can't be found.

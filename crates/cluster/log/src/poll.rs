@@ -32,6 +32,8 @@ pub(crate) enum Purpose {
     Verify,
     /// Step 1 of a takeover.
     Probe,
+    /// The same, for an id that anybody may have made up. It goes only where the homes lead.
+    ProbeNearHomes,
     Fence {
         generation: Generation,
         /// The writer before, if it couldn't reach its keepers. It may be sick, and not be marked so yet.
@@ -114,8 +116,8 @@ impl Logs {
                 to_ask.extend(answers.further_witnesses().into_iter().filter(|node| !asked.contains(node)));
                 if !to_ask.is_empty() {
                     // Any disk may be waiting for a shard.
-                    let may_wait =
-                        purpose == Purpose::Look || (purpose == Purpose::Probe && log.disk().is_some());
+                    let may_wait = matches!(purpose, Purpose::Look | Purpose::ProbeNearHomes)
+                        || (purpose == Purpose::Probe && log.disk().is_some());
                     if may_wait && !is_asking_further && self.spare_voters(&answers).await {
                         return Box::pin(self.poll(log, purpose)).await;
                     }
@@ -131,7 +133,8 @@ impl Logs {
                 }
                 // Where the homes may only be late, asking three times as many would make them later.
                 let may_be_late = self.peers().is_congested() && 2 * answers.by_node.len() <= asked.len();
-                match wider.next().filter(|_| !answers.leads_somewhere() && !may_be_late) {
+                let may_widen = !may_be_late && purpose != Purpose::ProbeNearHomes;
+                match wider.next().filter(|_| !answers.leads_somewhere() && may_widen) {
                     Some(Widening::RunnersUp) => to_ask.extend(view.first_up(log.partition(), RUNNERS_UP)),
                     Some(Widening::Everybody) => {
                         broadcast = self.peers().broadcast(answers.by_node.len(), asked.len());
@@ -170,7 +173,7 @@ impl Logs {
             }
             let is_conclusive = match purpose {
                 Purpose::Look => answers.has_trusted_majority(),
-                Purpose::Verify | Purpose::Probe => answers.is_strong(),
+                Purpose::Verify | Purpose::Probe | Purpose::ProbeNearHomes => answers.is_strong(),
                 // Each further answer may show that some record needn't be stored.
                 Purpose::Fence { .. } => {
                     answers.is_strong() && (!answers.may_lack_room() || answers.has_all_that_are_up())

@@ -59,6 +59,8 @@ pub struct Replay {
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Mode<'a> {
     Takeover,
+    /// Only if the keepers name no other writer.
+    IfVacant,
     /// Goes on even with too few keepers. If they have two histories, then only from that of these nodes.
     Salvage {
         kept: &'a [NodeId],
@@ -118,6 +120,16 @@ impl Logs {
         lacks_data: impl AsyncFnOnce(LoneCheckpoint) -> Option<bool>,
     ) -> Result<(Writer, Replay), TakeoverError> {
         self.attempt(log, Mode::Takeover, still_exists, lacks_data).await
+    }
+
+    /// The same, unless the keepers name another node as its writer. That one isn't asked, and may be dead.
+    pub async fn take_if_vacant(
+        &self,
+        log: LogId,
+        still_exists: impl AsyncFnOnce() -> bool,
+        lacks_data: impl AsyncFnOnce(LoneCheckpoint) -> Option<bool>,
+    ) -> Result<(Writer, Replay), TakeoverError> {
+        self.attempt(log, Mode::IfVacant, still_exists, lacks_data).await
     }
 
     /// Takes a log over from whichever keepers are left, however few. Committed records may be lost.
@@ -194,7 +206,10 @@ impl Logs {
             Some(_) => Some(self.0.takeovers.admit(self.peers()).await),
             None => None,
         };
-        let (answers, cut_off) = self.probe(log, &mut permit).await?;
+        let (answers, cut_off) = match mode {
+            Mode::IfVacant => (self.probe_for_vacancy(log).await?, None),
+            Mode::Takeover | Mode::Salvage { .. } => self.probe(log, &mut permit).await?,
+        };
         self.judge(log, &answers, mode)?;
 
         let generation = self.next_generation();

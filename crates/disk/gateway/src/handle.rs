@@ -118,7 +118,7 @@ impl Gateway {
         deadline: Instant,
     ) -> Result<Handle, Error> {
         let disk = export.disk;
-        let meta = self.look_up(export, deadline).await;
+        let meta = self.look_up_to_open(export, deadline).await;
         let reservation = meta.as_ref().ok().and_then(|meta| meta.reservation.as_ref());
         let name = reservation.map_or_else(|| disk.to_string(), |held| held.disk_name.clone());
         let connection = async { self.connect(export, &meta?, relay, deadline).await };

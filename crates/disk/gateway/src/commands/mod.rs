@@ -155,6 +155,15 @@ impl Disk {
                 .unwrap_or(Ok(()))?;
         }
         session.writer.confirm().await?;
+        self.describe_as_confirmed(session, settle).await
+    }
+
+    /// The writer must have been shown to be the latest since the question was asked.
+    pub(crate) async fn describe_as_confirmed(
+        &self,
+        session: &Session,
+        settle: Settle,
+    ) -> Result<Description, Deposed> {
         let (mut meta, base) = (session.head().clone(), session.base());
         // The head's ancestry may be of a later snapshot than this inode has seen, and none is always safe.
         (meta.root, meta.inode, meta.ancestry) =

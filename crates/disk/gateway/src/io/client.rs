@@ -133,6 +133,7 @@ impl Disk {
         let Gateway { ledgers, peers, .. } = &*self.gateway;
         ledgers.note_arrival(peers.rt(), peers.me(), &session.head(), url.map(|url| url.id));
         let part = pass.map(|pass| pass.part);
+        let is_in_log = self.attachment().is_some();
         let attachment = self.attachment().unwrap_or_else(|| {
             let attachment = Rc::new(Attachment::new(self.gateway.rt(), name));
             session.writer.set_name(name);
@@ -157,9 +158,12 @@ impl Disk {
             "clients share an attachment only by the same right"
         );
         let client = Client::new(self.clone(), attachment, session.head().size);
+        session.commit_commands().await.map_err(|_| Setback::Delay)?;
         // An attachment that is already in the log needs no commit, and may have ended unnoticed.
-        let confirmed = session.commit_commands().await.and(session.writer.confirm().await);
-        confirmed.map(|()| client).map_err(|_| Setback::Delay)
+        if is_in_log {
+            session.writer.confirm().await.map_err(|_| Setback::Delay)?;
+        }
+        Ok(client)
     }
 
     /// A tool has its disk alone, even beside its own URL's connections. The older connection may be one that the

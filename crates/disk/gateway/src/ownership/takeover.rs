@@ -23,6 +23,8 @@ policy!(Yield => UnlessDead(timeouts::YIELD_CALL));
 #[derive(PartialEq, Eq)]
 enum Takeover {
     Ordinary,
+    /// Unless the keepers name another writer.
+    IfVacant,
     /// From whichever keepers are left, at the price of records that only the others had.
     Salvage {
         kept: Vec<NodeId>,
@@ -48,6 +50,25 @@ impl Disk {
         self.acquire_by(Takeover::Ordinary)
     }
 
+    /// Takes the log if nobody has it. A session that it gives was begun since the call, so no other writer has
+    /// committed anything that the session lacks and the caller may have heard of.
+    pub(crate) async fn acquire_if_vacant(self: &Rc<Self>) -> Option<Rc<Session>> {
+        let (logs, peers) = (&self.gateway.logs, &self.gateway.peers);
+        let writer = if self.live_session().is_some() {
+            peers.me()
+        } else if self.takeover.try_lock().is_err() {
+            return None;
+        } else {
+            match self.acquire_by(Takeover::IfVacant).await {
+                Ok(session) => return Some(session),
+                Err(TakeoverError::HasWriter { node, .. }) if peers.view().is_up(node) => node,
+                Err(_) => return None,
+            }
+        };
+        logs.suggest_owner(self.id.into(), writer);
+        None
+    }
+
     /// A takeover outlives its caller. With a slow keeper it may take longer than any caller waits, and each
     /// would otherwise start it again.
     async fn acquire_by(self: &Rc<Self>, takeover: Takeover) -> Result<Rc<Session>, TakeoverError> {
@@ -71,7 +92,7 @@ impl Disk {
         // Not a salvage, though, which can succeed where that one is bound to fail.
         let was_busy = self.takeover.try_lock().is_err();
         let _turn = self.takeover.lock().await;
-        if was_busy && (takeover == Takeover::Ordinary || self.live_session().is_some()) {
+        if was_busy && (!matches!(takeover, Takeover::Salvage { .. }) || self.live_session().is_some()) {
             return self.live_session().ok_or(self.last_failure.get());
         }
         if (self.gateway.stopping.get() && self.attachment().is_none()) || self.relocation.has_left.get() {
@@ -98,11 +119,10 @@ impl Disk {
                 self.gateway.catalog.fate(self.id, self.gateway.rt().now() + timeouts::FATE_CALL).await;
             fate.is_ok_and(|fate| fate != Fate::Dead)
         };
+        let lacks_data = async |lone| self.gateway.lacks_data(lone).await;
         let taken = match takeover {
-            Takeover::Ordinary => {
-                let lacks_data = async |lone| self.gateway.lacks_data(lone).await;
-                logs.take_over_with_data(log, still_exists, lacks_data).await
-            }
+            Takeover::Ordinary => logs.take_over_with_data(log, still_exists, lacks_data).await,
+            Takeover::IfVacant => logs.take_if_vacant(log, still_exists, lacks_data).await,
             Takeover::Salvage { kept } => logs.salvage(log, &kept).await,
         };
         if matches!(taken, Err(TakeoverError::NoRoom)) {

@@ -28,7 +28,7 @@ pub(crate) use connection::{Connection, PackedConnection};
 use kelpie_env::Instant;
 use kelpie_inode::{Action, Meta, Part, RelayChange, RelayRecord, Reservation, Server};
 use kelpie_node_api::{Error, Refusal, Relay, RelayFault, ReservedExport, Token};
-use kelpie_types::{Life, Position};
+use kelpie_types::{Life, LogId, Position};
 use serde::{Deserialize, Serialize};
 
 use self::router::Router;
@@ -85,6 +85,26 @@ impl Gateway {
         match self.describe(export.disk, Settle::No, deadline).await {
             Err(Error::Refused(Refusal::NoSuchDisk)) => Err(Refusal::ExportEnded.into()),
             outcome => Ok(outcome?.meta),
+        }
+    }
+
+    /// The same for a client that is about to need the log. If nobody has that, some keeper would take it to answer, and
+    /// then have to give it up. So this node takes it instead, which disturbs nobody either.
+    pub(crate) async fn look_up_to_open(
+        self: &Rc<Self>,
+        export: ReservedExport,
+        deadline: Instant,
+    ) -> Result<Meta, Error> {
+        let as_writer = async {
+            // The lowest ids are the catalog's logs, which must never be taken over as a disk.
+            let disk = self.disk(LogId::from(export.disk).disk()?);
+            let session = disk.acquire_if_vacant().await?;
+            disk.defer_to_gateway(&session).await.ok()?;
+            disk.describe_as_confirmed(&session, Settle::No).await.ok().filter(|it| !it.meta.deleted)
+        };
+        match self.rt().deadline(deadline, Box::pin(as_writer)).await {
+            Ok(Some(description)) => Ok(description.meta),
+            _ => self.look_up(export, deadline).await,
         }
     }
 

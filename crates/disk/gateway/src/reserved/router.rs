@@ -338,10 +338,17 @@ impl Router {
     /// Makes one try to set `writer`, `direct` or `ended`.
     async fn search(&self, need: Need) -> Result<(), Error> {
         let gateway = &self.disk.gateway;
-        let description = gateway.describe(self.disk.id, Settle::No, gateway.rt().now() + PATIENCE).await?;
-        self.pass.find(&description.meta).ok_or(Refusal::ExportEnded)?;
-        self.note_size(description.meta.size);
-        match description.attached_to.filter(|&node| node != gateway.peers.me()) {
+        // A connection that is being opened has just seen a description, and attaching checks its pass again.
+        let attached_to = if !self.is_open.get() && self.disk.live_session().is_some() {
+            None
+        } else {
+            let description =
+                gateway.describe(self.disk.id, Settle::No, gateway.rt().now() + PATIENCE).await?;
+            self.pass.find(&description.meta).ok_or(Refusal::ExportEnded)?;
+            self.note_size(description.meta.size);
+            description.attached_to
+        };
+        match attached_to.filter(|&node| node != gateway.peers.me()) {
             Some(other) if need == Need::Writer && gateway.peers.view().is_up(other) => {
                 self.writer.set(Some(other));
                 return Ok(());
