@@ -15,17 +15,17 @@ mod unchanged;
 mod write_back;
 
 use std::cell::Cell;
-use std::collections::BTreeMap;
 use std::future::poll_fn;
+use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
 use std::task::Poll;
 
 pub use check::{Fault, Inspection, Inspections};
 use futures::{StreamExt, stream};
-use kelpie_env::race;
-use kelpie_epoch::{State, View};
+use kelpie_env::{YieldBudget, race};
+use kelpie_epoch::{LOOK_UP_COST, State, View};
 use kelpie_peers::{Batcher, Batching, Peers};
-use kelpie_types::{NodeId, ObjectId, Position, codec};
+use kelpie_types::{DiskId, NodeId, ObjectId, Position, codec};
 pub use last_copies::{Needs, StagedWrite};
 pub use loss::{Loss, Needed, Remains, Unsure};
 pub use read::ReadError;
@@ -33,6 +33,7 @@ use reader::Reader;
 pub use staged::{Staging, Stagings};
 pub use write_back::{StoreError, Terms, Urgency};
 
+use crate::STAGING_NODES;
 use crate::messages::{Free, Garbage};
 
 /// What an entry of a `Free` costs its holder besides its bytes: a block map to load and perhaps rewrite.
@@ -97,6 +98,22 @@ impl Objects {
         }
         let free = |(node, garbage)| self.free_on(node, garbage, proved_in);
         stream::iter(by_node).for_each_concurrent(NODES_AT_ONCE, free).await;
+    }
+
+    /// Frees a disk that has its tombstone. If it is striped and its `largest_size` is known, only the nodes that its
+    /// objects are sent to are told. An earlier home audits what it would hand on, and any node in time all that it has.
+    pub async fn free_disk(&self, disk: DiskId, largest_size: Option<u64>, proved_in: &View) {
+        let (view, garbage, mut nodes) = (self.peers.view(), Garbage::Disk(disk), BTreeSet::new());
+        let Some(partitions) = largest_size.and_then(|size| disk.partitions(size)) else {
+            return self.free(vec![garbage], proved_in).await;
+        };
+        let mut budget = YieldBudget::default();
+        for partition in partitions {
+            nodes.extend(view.first_up(partition, STAGING_NODES));
+            budget.spend(LOOK_UP_COST).await;
+        }
+        let free = |node| self.free_on(node, vec![&garbage], proved_in);
+        stream::iter(nodes).for_each_concurrent(NODES_AT_ONCE, free).await;
     }
 
     /// Has stand-ins drop the staged objects that the committed checkpoint at `as_of` has declared dead.

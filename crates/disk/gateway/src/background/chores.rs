@@ -6,7 +6,6 @@ use std::rc::Rc;
 use kelpie_catalog::{Listing, SnapshotDigest};
 use kelpie_env::{Instant, race};
 use kelpie_epoch::View;
-use kelpie_holder::Garbage;
 use kelpie_inode::{Action, Meta, Op};
 use kelpie_log::Deposed;
 use kelpie_node_api::{Error, PATIENCE};
@@ -101,7 +100,9 @@ impl Disk {
     pub(crate) async fn clear_away(&self, session: &Session, buried_in: &View) {
         self.gateway.logs.destroy(self.id.into()).await;
         if session.head().written {
-            self.gateway.objects.free(vec![Garbage::Disk(self.id)], buried_in).await;
+            // Only a rollback makes a disk smaller, and nothing records how large it was before.
+            let largest_size = (session.head().rolled_back == Position::ZERO).then(|| session.head().size);
+            self.gateway.objects.free_disk(self.id, largest_size, buried_in).await;
         }
     }
 
