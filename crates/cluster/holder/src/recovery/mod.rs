@@ -15,6 +15,7 @@ mod lost_blocks;
 mod mend;
 mod offer;
 mod pace;
+mod screening;
 mod source;
 mod stand_ins;
 mod summary;

@@ -53,7 +53,7 @@ const BUSY_PAUSE_MAX: Duration = Duration::from_secs(4);
 pub(super) struct Job {
     pub claim: Claim,
     pub duty: Duty,
-    digest: u64,
+    pub digest: u64,
     pub copies: Vec<CopyInfo>,
 }
 
@@ -78,7 +78,22 @@ pub(super) struct Batch<'a> {
     refused: Cell<u32>,
 }
 
-impl Batch<'_> {
+impl<'a> Batch<'a> {
+    pub fn new(pass: Pass, doubts: &'a Doubts, view: &'a View, auditor: &'a dyn Auditor) -> Self {
+        Self {
+            pass,
+            doubts,
+            view,
+            auditor,
+            fetches: Semaphore::new(FETCHES_AT_ONCE),
+            comparisons: Semaphore::new(COMPARISONS_AT_ONCE),
+            unconfirmed: RefCell::default(),
+            confirmations: RefCell::default(),
+            deferred: RefCell::default(),
+            refused: Cell::new(0),
+        }
+    }
+
     pub fn fail(&self, job: &Job) {
         self.unconfirmed.borrow_mut().insert(job.claim.partition);
     }
@@ -139,7 +154,23 @@ impl Holder {
         let salt = self.peers.me().0 | 1;
         let salt = if pass == Pass::StandIn { salt.wrapping_neg() } else { salt };
         due.sort_by_key(|(duty, claim)| (duty.rank(), u64::from(claim.partition.0).wrapping_mul(salt)));
-        let mut due = due.into_iter().peekable();
+        let routine = due.split_off(due.partition_point(|(duty, _)| duty.homes_up <= 1));
+        self.settle_in_batches(pass, due, view, auditor).await;
+        let routine = match pass {
+            Pass::Repair => self.screen(routine, view, auditor).await,
+            Pass::Fill | Pass::StandIn => routine,
+        };
+        self.settle_in_batches(pass, routine, view, auditor).await;
+    }
+
+    async fn settle_in_batches(
+        &self,
+        pass: Pass,
+        due: Vec<(Duty, Claim)>,
+        view: &View,
+        auditor: &dyn Auditor,
+    ) {
+        let (doubts, mut due) = (self.doubts_of(pass), due.into_iter().peekable());
         while let Some(rank) = due.peek().map(|(duty, _)| duty.rank()) {
             let (mut jobs, mut copies) = (Vec::new(), 0);
             while let Some((duty, claim)) =
@@ -149,21 +180,7 @@ impl Holder {
                 copies += list.len() + 1;
                 jobs.push(Job { claim, duty, digest, copies: list });
             }
-            let (unconfirmed, confirmations, deferred, refused) = Default::default();
-            let fetches = Semaphore::new(FETCHES_AT_ONCE);
-            let comparisons = Semaphore::new(COMPARISONS_AT_ONCE);
-            let batch = Batch {
-                pass,
-                doubts,
-                view,
-                auditor,
-                fetches,
-                comparisons,
-                unconfirmed,
-                confirmations,
-                deferred,
-                refused,
-            };
+            let batch = Batch::new(pass, doubts, view, auditor);
             match pass {
                 Pass::Repair | Pass::Fill => self.supply_targets(&batch, &jobs).await,
                 Pass::StandIn => self.supply_stand_ins(&batch, &jobs).await,
@@ -187,7 +204,7 @@ impl Holder {
         self.settle_disputes(batch, due).await;
     }
 
-    fn conclude(&self, batch: &Batch<'_>, jobs: &[Job]) {
+    pub(super) fn conclude(&self, batch: &Batch<'_>, jobs: &[Job]) {
         if self.peers.view().number != batch.view.number {
             return;
         }
@@ -224,7 +241,10 @@ impl Holder {
                 .filter(|(_, copy, found)| !(copy.damaged && *found == Match::Damaged))
                 .for_each(|(job, ..)| batch.doubts.set_lacking(job.claim.partition, |count| count + 1));
             let absent = lacking.iter().filter(|(.., found)| *found == Match::Absent);
-            let suspects = absent.filter(|(job, ..)| self.may_hand_on_garbage(job));
+            // Only the present holders of a striped disk are told when it is deleted.
+            let may_have_missed_deletion = |job: &Job| job.duty.surplus && job.claim.partition.is_stripe();
+            let suspects =
+                absent.filter(|(job, ..)| self.may_hand_on_garbage(job) || may_have_missed_deletion(job));
             let mut suspects: Vec<_> = suspects.map(|(_, copy, _)| copy.object).collect();
             if self.may_hold_garbage.get() || !suspects.is_empty() {
                 suspects.sort();

@@ -92,6 +92,7 @@ mod staging;
 mod stakes;
 mod stolen_cpu;
 mod storm;
+mod stripes;
 mod tickets;
 mod tokens;
 mod torn_write_back;
