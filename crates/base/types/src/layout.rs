@@ -47,13 +47,13 @@ impl DiskId {
     pub(crate) fn partition_of(self, slot: Slot) -> Partition {
         match self.layout() {
             DiskLayout::Scattered => Partition::of(&self.key(slot.0)),
-            // Whatever a checkpoint stores of the inode goes to the same few hosts, however large the disk is.
-            DiskLayout::Striped if slot.is_inode() => self.stripe(0, slot.0),
-            // Neighbours are in different stripes. The carries spread slots that are a power of two apart too, as a
-            // file system's own tables are.
             DiskLayout::Striped => {
+                // Whatever a checkpoint stores of the inode goes to the same few hosts, however large the disk is.
+                let span = if slot.is_inode() { 0 } else { slot.0 / DiskLayout::SLOTS_PER_SPAN };
+                // Neighbours are in different stripes. The carries spread slots that are a power of two apart too,
+                // as a file system's own tables are.
                 let (row, square) = (slot.0 / DiskLayout::STRIPES, slot.0 / DiskLayout::STRIPES.pow(2));
-                self.stripe(slot.0 / DiskLayout::SLOTS_PER_SPAN, slot.0 + row + square)
+                self.stripe(span, slot.0.wrapping_add(row + square))
             }
         }
     }
@@ -120,7 +120,7 @@ mod tests {
             [SCATTERED, STRIPED].map(partitions),
             [
                 [105_327, 195_848, 71_626, 260_289],
-                [2_817_671_680, 2_817_671_682, 3_960_164_761, 2_817_671_711]
+                [2_817_671_680, 2_817_671_682, 3_960_164_761, 2_817_671_709]
             ]
         );
     }

@@ -1,14 +1,14 @@
 //! The real store on a generated image, with a stand-in drive that makes up what has never been written.
 
 use std::rc::Rc;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use clap::Args;
 use futures::{StreamExt, TryFutureExt, stream};
 use kelpie_env::{File, Folder, Rt};
 use kelpie_store::generated::Image;
-use kelpie_types::{BLOCK_SIZE, Position};
+use kelpie_types::{BLOCK_SIZE, Position, codec};
 
 use crate::load::{Bench, object, sum};
 use crate::meter::{Done, Meter};
@@ -49,6 +49,7 @@ pub async fn serve(bench: &Bench, options: &Options, started: Instant) {
         started.elapsed(),
         crate::meter::peak_memory() / 1e6
     );
+    compare(bench);
     if operations > 0 {
         bench.position.set(Position(1 << 30));
         bench.read_at_random("4 KiB reads", objects, operations).await;
@@ -60,6 +61,26 @@ pub async fn serve(bench: &Bench, options: &Options, started: Instant) {
             )
             .await;
     }
+}
+
+/// What recovery spends on every partition, if their digests agree and if they differ.
+fn compare(bench: &Bench) {
+    let (store, began) = (&bench.store, Instant::now());
+    let partitions = store.partitions();
+    std::hint::black_box(Vec::from_iter(partitions.iter().map(|&partition| store.digest(partition))));
+    println!("{} partitions' digests: {:.2?}", partitions.len(), began.elapsed());
+    let (mut listing, mut looking, mut bytes) = (Duration::ZERO, Duration::ZERO, 0);
+    for partition in partitions {
+        let began = Instant::now();
+        let copies = store.list(partition);
+        listing += began.elapsed();
+        bytes += copies.iter().map(|copy| codec::size(&(copy.object, &copy.coverage))).sum::<usize>();
+        // As the other node does, which hasn't just listed them. So this is a lower bound.
+        let began = Instant::now();
+        assert!(copies.iter().all(|copy| store.info(copy.object).is_some()));
+        looking += began.elapsed();
+    }
+    println!("their lists: {listing:.2?} to make, {} MB, {looking:.2?} to look up", bytes / 1_000_000);
 }
 
 /// Passes everything on to a real folder or file, so that operations cost what they would, and fills in the

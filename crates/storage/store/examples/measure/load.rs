@@ -11,8 +11,8 @@ use kelpie_env::{Folder, Rt};
 use kelpie_sim_env::Random;
 use kelpie_store::{Options, Space, Store};
 use kelpie_types::{
-    BLOCK_SIZE, Block, BlockData, BlockMask, Change, Content, Coverage, DiskId, ObjectId, Position, Slot,
-    readdress,
+    BLOCK_SIZE, Block, BlockData, BlockMask, Change, Content, Coverage, DiskId, DiskLayout, ObjectId,
+    Position, Slot, readdress,
 };
 
 use crate::meter::{Meter, Metered, cpu_seconds, peak_memory};
@@ -32,10 +32,12 @@ pub struct Bench {
     payloads: Vec<Bytes>,
 }
 
-/// As on a host of the target fleet, where a disk has 125 objects.
+/// As on a host of the target fleet, which has one stripe of a disk: a slot in each row of 32.
 pub fn object(number: u64) -> ObjectId {
-    let slot = Slot((number % 125) as u32 * 200);
-    ObjectId { birth: Position(1), ..ObjectId::first_in(DiskId(256 + number / 125), slot) }
+    let (disk, row) =
+        (DiskId(((1 + number / 800) << 8) | DiskLayout::Striped.id_bits()), (number % 800) as u32);
+    let slot = Slot(32 * row + (row + row / 32).wrapping_neg() % 32);
+    ObjectId { birth: Position(1), ..ObjectId::first_in(disk, slot) }
 }
 
 pub fn shuffle(number: u64, count: u64) -> u64 {

@@ -111,11 +111,13 @@ fn lose_every_home_beside_a_stand_in(are_removed: bool) {
             .call(async |node| node.check_disk("disk", CheckOptions::PLAIN).await)
             .await;
         let findings = report.unwrap().unwrap().findings;
+        let mut names = Vec::from_iter(homes.iter().map(|&node| cluster.member(node).name.clone()));
+        names.sort();
         let expected = match are_removed {
-            true => "lost 8192 bytes at 0, 12288 bytes at 20480",
-            false => "until these are back or removed: n2, n6, n9",
+            true => "lost 8192 bytes at 0, 12288 bytes at 20480".into(),
+            false => format!("until these are back or removed: {}", names.join(", ")),
         };
-        assert!(findings[0].ends_with(expected), "{findings:?}");
+        assert!(findings[0].ends_with(&expected), "{findings:?}");
 
         // The object is never whole again, but nothing that it lacks is needed any more.
         write(&cluster, &[0, 1, 5, 6, 7], 6).await;

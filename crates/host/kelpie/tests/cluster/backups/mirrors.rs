@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 
 use kelpie_client::{Client as Api, Key};
 use kelpie_node_api::{DiskCommand, MirrorCommand};
-use kelpie_types::{DiskId, ObjectId, Slot};
+use kelpie_types::{DiskId, DiskLayout, ObjectId, Slot};
 
 use super::link::{Fate, with_fates, with_link};
 use super::run_when_unused;
@@ -407,26 +407,22 @@ fn a_mirror_whose_site_has_lost_blocks_is_sent_again() {
     second.assert_holds(second.other_than(&[]), "vm", &image);
 }
 
-/// `disk locate` takes only offsets. So this asks about one of a huge disk that is in the same partition.
+/// `disk locate` takes only offsets. So this asks about one that is in the same partition.
 fn holders_of_page(site: &Cluster, page: Slot) -> Vec<usize> {
-    let id = |name: &str| DiskId(number(&site.run(&format!("disk show {name}"))["id"]) as u64);
-    let partition = ObjectId::first_in(id("vm"), page).partition();
-    let ask = |nth| {
-        let name = format!("probe-{nth}");
-        site.run(&format!("disk create {name} --size 4T"));
-        let disk = id(&name);
-        let slot = (0..1 << 20).find(|&slot| ObjectId::first_in(disk, Slot(slot)).partition() == partition);
-        let holders = slot.map(|slot| site.holders(&name, slot as usize * OBJECT));
-        site.run(&format!("disk delete {name}"));
-        holders
-    };
-    (0..).find_map(ask).unwrap()
+    let disk = DiskId(number(&site.run("disk show vm")["id"]) as u64);
+    let partition = |slot| ObjectId::first_in(disk, slot).partition();
+    let slot = (0..DiskLayout::STRIPES).find(|&slot| partition(Slot(slot)) == partition(page));
+    site.holders("vm", slot.unwrap() as usize * OBJECT)
 }
 
 /// Gives two sites and the disk's contents, once the second has lost that page of the mirror's map.
 fn lose_page_of_mirror(page: Slot) -> (Cluster, Cluster, Image) {
     let (first, mut second) = (Cluster::start(3), Cluster::start(7));
-    let image = first.fill("vm", 4 * BLOCK);
+    // It has a slot in every partition, and its data is in none that has a page of its map.
+    let mut image = Image::zeros(DiskLayout::STRIPES as usize * OBJECT);
+    first.run(&format!("disk create vm --size {}", image.len()));
+    image.scribble(&mut first.connect(0, "vm"), OBJECT, 4 * BLOCK);
+    first.await_checkpoints();
     first.run(&mirror(&second));
     second.await_five_keepers("vm");
     second.await_checkpoints();
