@@ -7,7 +7,7 @@ use std::rc::Rc;
 
 use common::{epoch, fullest, loads, movement};
 use kelpie_epoch::{Epoch, Nodes, State, View};
-use kelpie_types::{NodeId, Partition};
+use kelpie_types::{DiskId, DiskLayout, NodeId, Partition};
 
 fn layout(epoch: Epoch) -> Vec<Nodes> {
     let view = View::new(epoch);
@@ -153,4 +153,30 @@ fn a_rack_is_called_critical_exactly_when_some_log_has_under_three_keepers_outsi
         let critical: BTreeSet<_> = racks.iter().filter(is_critical).map(String::as_str).collect();
         assert!(view.critical_racks().iter().map(|(rack, _)| rack).eq(&critical), "{sizes:?}");
     }
+}
+
+fn stripes(view: &View, disk: u64) -> Vec<Nodes> {
+    let disk = DiskId((disk << 8) | DiskLayout::Striped.id_bits());
+    disk.partitions(100 << 30).unwrap().map(|partition| view.homes(partition)).collect()
+}
+
+/// Stored data is found by these.
+#[test]
+fn the_homes_of_stripes_never_change() {
+    let homes = stripes(&View::new(epoch(600, 30)), 1);
+    assert_eq!(
+        [0, 1, 31].map(|stripe| Vec::from_iter(homes[stripe].iter().map(|it| it.0))),
+        [[415, 239, 525], [76, 251, 387], [352, 419, 408]]
+    );
+}
+
+#[test]
+fn a_span_is_on_different_hosts_among_many_and_more_even_than_by_chance_among_few() {
+    let [many, few] = [epoch(600, 30), epoch(6, 1)].map(View::new);
+    assert!((1..50).all(|disk| loads(&stripes(&many, disk), 600).into_iter().max() == Some(1)));
+    // With a hash for each stripe, it is 1.21.
+    let mean = (1..=200).map(|disk| fullest(&loads(&stripes(&few, disk), 6))).sum::<f64>() / 200.0;
+    assert!(mean < 1.16, "{mean}");
+    let together = Vec::from_iter((1..=2000).flat_map(|disk| stripes(&few, disk)));
+    assert!(fullest(&loads(&together, 6)) < 1.01);
 }
