@@ -53,6 +53,10 @@ pub struct Bounds {
     pub store_bytes: usize,
     /// Caps a gateway's cache of clean blocks, which otherwise has a share of the node's cache size.
     pub block_cache_bytes: usize,
+    /// New disks have the layout of format 11. It is more even on a few hosts with a few disks, and is off because
+    /// each disk then depends on every host (`journal/disk-layout.md`). It is for scripts that need a slot on a given
+    /// three hosts, and keeps old disks tested in the newest format.
+    pub scatters_new_disks: bool,
 }
 
 impl Bounds {
@@ -75,6 +79,7 @@ impl Bounds {
         sweep_backlog: 262_144,
         store_bytes: 64 << 20,
         block_cache_bytes: usize::MAX,
+        scatters_new_disks: false,
     };
 
     /// The bytes queued for one peer at which calls are refused.

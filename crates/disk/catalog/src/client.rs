@@ -280,7 +280,9 @@ impl Catalog {
     ) -> Result<DiskId, Error> {
         let shard = shard_of_name(&draft.name);
         let limit = self.peers.rt().bounds().disks_per_shard as u64;
-        let change = match self.peers.view().allows(Feature::StripedDisks) {
+        let is_striped =
+            self.peers.view().allows(Feature::StripedDisks) && !self.peers.rt().bounds().scatters_new_disks;
+        let change = match is_striped {
             true => Change::ReserveAs(draft.into(), DiskLayout::Striped),
             false => Change::Reserve(draft.into()),
         };

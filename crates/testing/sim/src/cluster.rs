@@ -76,6 +76,12 @@ impl Layout {
         }
     }
 
+    /// Its disks are like those from before format 12, whose slots each have homes of their own.
+    #[must_use]
+    pub fn scattered(self) -> Self {
+        Self { bounds: Bounds { scatters_new_disks: true, ..self.bounds }, ..self }
+    }
+
     /// Where every node's drives are mounted.
     pub fn drive_paths(&self) -> Vec<String> {
         (0..self.drives).map(|index| format!("/drives/{index}")).collect()

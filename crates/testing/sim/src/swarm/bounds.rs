@@ -33,6 +33,7 @@ pub fn scaled_bounds(seed: u64) -> Option<Bounds> {
         sweep_backlog: *random.pick(&[2, 1000]),
         store_bytes: if seed.is_multiple_of(2) { 1 << 10 } else { 32 << 10 },
         block_cache_bytes: Bounds::STANDARD.block_cache_bytes,
+        scatters_new_disks: false,
     };
     random.chance(1.0 / 3.0).then_some(bounds)
 }

@@ -240,7 +240,7 @@ fn a_drain_is_refused_if_the_other_hosts_have_no_room_for_its_copies() {
     // In the second, the room is all on a host that has a copy of everything already.
     for (sizes, fits) in [([100; 4], false), ([1000, 100, 100, 100], false), ([160; 4], true)] {
         let drive_sizes = sizes.map(|mebibytes: u64| mebibytes << 20).into();
-        Cluster::simulate(1, Layout { drive_sizes, ..Layout::of(4) }, async |cluster| {
+        Cluster::simulate(1, Layout { drive_sizes, ..Layout::of(4) }.scattered(), async |cluster| {
             let guest = create(&cluster, "disk", 0).await;
             fill_mebibytes(&cluster, &guest, 96, 1).await;
             cluster.until_healthy(RECOVERY).await;
@@ -259,7 +259,8 @@ fn a_drain_is_refused_if_the_other_hosts_have_no_room_for_its_copies() {
 
 #[test]
 fn a_drain_of_a_node_that_is_down_is_refused_if_the_other_hosts_have_no_room() {
-    Cluster::simulate(1, Layout { drive_sizes: vec![100 << 20; 4], ..Layout::of(4) }, async |cluster| {
+    let layout = Layout { drive_sizes: vec![100 << 20; 4], ..Layout::of(4) }.scattered();
+    Cluster::simulate(1, layout, async |cluster| {
         let guest = create(&cluster, "disk", 0).await;
         fill_mebibytes(&cluster, &guest, 96, 1).await;
         cluster.until_healthy(RECOVERY).await;
@@ -273,7 +274,8 @@ fn a_drain_of_a_node_that_is_down_is_refused_if_the_other_hosts_have_no_room() {
 
 #[test]
 fn of_two_drains_at_once_that_fit_only_singly_one_is_refused() {
-    Cluster::simulate(1, Layout { drive_sizes: vec![100 << 20; 5], ..Layout::of(5) }, async |cluster| {
+    let layout = Layout { drive_sizes: vec![100 << 20; 5], ..Layout::of(5) }.scattered();
+    Cluster::simulate(1, layout, async |cluster| {
         fill_mebibytes(&cluster, &create(&cluster, "disk", 0).await, 96, 1).await;
         cluster.until_healthy(RECOVERY).await;
         let drain = async |node: usize| {

@@ -127,7 +127,7 @@ async fn restore_with_a_lost_block(cluster: &Cluster) -> u64 {
 /// The clone's own log has never gone back.
 #[test]
 fn a_check_names_a_new_clone_of_a_disk_that_a_restore_has_cost_a_block() {
-    Cluster::simulate(1, Layout::of(HOSTS), async |cluster| {
+    Cluster::simulate(1, Layout::of(HOSTS).scattered(), async |cluster| {
         let slot = restore_with_a_lost_block(&cluster).await;
         snapshot(&cluster, "disk", "s").await;
         make_clone(&cluster).await;
@@ -144,7 +144,7 @@ fn a_check_names_a_new_clone_of_a_disk_that_a_restore_has_cost_a_block() {
 /// Nobody runs `check`, which would make the survey a thorough one.
 #[test]
 fn health_waits_for_a_clone_that_has_inherited_a_lost_block_though_its_parent_is_deleted() {
-    Cluster::simulate(1, Layout::of(HOSTS), async |cluster| {
+    Cluster::simulate(1, Layout::of(HOSTS).scattered(), async |cluster| {
         let slot = restore_with_a_lost_block(&cluster).await;
         snapshot(&cluster, "disk", "s").await;
         make_clone(&cluster).await;
@@ -165,7 +165,7 @@ fn health_waits_for_a_clone_that_has_inherited_a_lost_block_though_its_parent_is
 #[test]
 fn a_check_of_a_clone_names_an_object_whose_homes_are_all_silent() {
     let is_shown = |seed| {
-        Cluster::simulate(seed, Layout::of(12), async |cluster| {
+        Cluster::simulate(seed, Layout::of(12).scattered(), async |cluster| {
             write_block(&create(&cluster, "disk", 0).await, 0, OLD).await;
             snapshot(&cluster, "disk", "s").await;
             make_clone(&cluster).await;

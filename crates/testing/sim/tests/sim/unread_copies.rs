@@ -281,7 +281,8 @@ fn a_check_that_passes_leaves_no_rot_in_a_stores_log() {
 /// Some of the disk's homes are off, and the others are slowly reading their stores, which may be torn backups.
 /// Gives what removing the first would cost during the reading, and after it.
 fn stakes_beside_unread_stores(off: usize, is_torn: bool, slots: u64) -> [Stakes; 2] {
-    Cluster::simulate(1, Layout { drives: 1, repair_after: secs(3600), ..Layout::of(5) }, async |cluster| {
+    let layout = Layout { drives: 1, repair_after: secs(3600), ..Layout::of(5) }.scattered();
+    Cluster::simulate(1, layout, async |cluster| {
         administer(&cluster, ClusterCommand::ScrubRate { rate: Some(0) }).await;
         administer(&cluster, ClusterCommand::RecoveryRate { rate: Some(0) }).await;
         let guest = create(&cluster, "disk", 0).await;
@@ -393,7 +394,8 @@ fn a_removal_that_needs_more_copies_than_can_be_read_in_time_is_harmless_once_th
 
 /// The power fails under a guest, and all hosts but one start again on slow drives. Gives how long its removal took.
 fn remove_after_a_power_cut(is_a_home: bool) -> Duration {
-    Cluster::simulate(0, Layout { drives: 1, repair_after: secs(3600), ..Layout::of(6) }, async |cluster| {
+    let layout = Layout { drives: 1, repair_after: secs(3600), ..Layout::of(6) }.scattered();
+    Cluster::simulate(0, layout, async |cluster| {
         administer(&cluster, ClusterCommand::RecoveryRate { rate: Some(0) }).await;
         let guest = create(&cluster, "disk", 0).await;
         fill_mebibytes(&cluster, &guest, 4, 1).await;

@@ -17,7 +17,7 @@ const PATH: &str = "/drives/0";
 const SPARE: &str = "/spare";
 
 fn layout(drives: usize) -> Layout {
-    Layout { drives, ..Layout::of(8) }
+    Layout { drives, ..Layout::of(8) }.scattered()
 }
 
 /// The number that each written slot saved last.

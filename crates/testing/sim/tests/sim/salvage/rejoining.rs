@@ -248,7 +248,7 @@ fn a_snapshot_taken_after_a_salvage_reads_alike_on_a_holder_that_survived_with_t
 /// rejoin. `then` is told the write's slot and a host that stayed. If it `rots` on all three, it can't come back.
 fn lose_a_staged_write_and_rejoin(rots: bool, then: impl AsyncFnOnce(&Cluster, u64, usize)) {
     let staging = StagingPolicy { logged_rate: 0, ..StagingPolicy::default() };
-    Cluster::simulate(1, Layout { staging, ..Layout::of(7) }, async |cluster| {
+    Cluster::simulate(1, Layout { staging, ..Layout::of(7) }.scattered(), async |cluster| {
         write_slots(&create(&cluster, "whole", 0).await, 100, 1).await;
         drop(create(&cluster, "disk", 0).await);
         cluster.sleep(4 * QUIET).await;
