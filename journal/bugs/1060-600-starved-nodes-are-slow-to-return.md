@@ -18,6 +18,7 @@ In two runs of `scripts/starve power-cut --nodes 600 --disks 19000` at 3669c76b.
 - **Busy nodes were blamed for their networks,** which is [bug 2330](2330-busy-node-blamed-for-its-network.md).
 - **Open: a shard's owner serves its own guests last.** Each disk that is back updates its listing, and each node searches for clones. No guest waits for those calls, but they have the same share of the owner's CPU.
   With 60 simulated nodes on a hundredth of a core each, 590 of 600 disks were served in 20 s, and the last after 80 s. One node was saturated throughout, and had five shards. No request failed. Pacing those calls by the owner's round trip hasn't been tried.
+  Since [opening takes one takeover](../opening-disks.md), that run ends after 54 s, and another seed after 30. On half as much CPU, ten disks still wait after 120 s, so the test now uses that.
 
 [The journal](../short-of-cpu.md#after-the-data-path-was-rebuilt) has the runs. 600 real nodes haven't been run since those two fixes, nor ever 40,000 disks.
 

@@ -662,7 +662,7 @@ async fn lose_a_large_write(cluster: &Cluster) {
 
 #[test]
 fn a_check_names_the_bytes_of_a_large_write_that_was_lost() {
-    Cluster::simulate(1, Layout::of(5), async |cluster| {
+    Cluster::simulate(1, Layout::of(5).scattered(), async |cluster| {
         lose_a_large_write(&cluster).await;
         let findings = check(&cluster).await.findings;
         let finding = findings.iter().find(|it| it.contains("/s1@") && it.contains("has damaged blocks"));
@@ -673,7 +673,7 @@ fn a_check_names_the_bytes_of_a_large_write_that_was_lost() {
 
 #[test]
 fn the_loss_of_a_large_write_can_be_dismissed() {
-    Cluster::simulate(1, Layout::of(5), async |cluster| {
+    Cluster::simulate(1, Layout::of(5).scattered(), async |cluster| {
         lose_a_large_write(&cluster).await;
         administer(&cluster, ClusterCommand::DismissLoss).await;
         cluster.until_healthy(RECOVERY).await;

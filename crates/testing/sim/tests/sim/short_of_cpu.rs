@@ -133,7 +133,7 @@ fn a_large_clusters_founder_does_not_keep_every_shard_of_the_catalog() {
 #[test]
 #[should_panic(expected = "disks are still waiting")]
 fn the_disks_of_a_starved_owner_of_shards_are_served_within_a_minute_of_a_power_cut() {
-    let (served, ..) = power_cut(0, 60, 600, 100, 3, secs(60));
+    let (served, ..) = power_cut(0, 60, 600, 200, 3, secs(60));
     assert!(served == 600, "{} disks are still waiting", 600 - served);
 }
 
