@@ -15,8 +15,8 @@ mod unchanged;
 mod write_back;
 
 use std::cell::Cell;
-use std::future::poll_fn;
 use std::collections::{BTreeMap, BTreeSet};
+use std::future::poll_fn;
 use std::rc::Rc;
 use std::task::Poll;
 

@@ -345,7 +345,7 @@ fn a_salvage_looks_for_disks_of_a_layout_that_only_its_lost_records_had() {
     assert!(new.iter().chain([&kept]).all(|&disk| !is_sought(&shard, disk)));
     for disk in lost {
         assert!(is_sought(&shard, disk) && shard.fate(disk) == Fate::Creating);
-        shard.relist(&summary("", disk.0, None).into(), &Listing::default());
+        shard.relist(&summary("", disk.0, None).into(), &Listing::default(), None);
         assert!(!is_sought(&shard, disk) && shard.fate(disk) == Fate::Alive);
     }
     assert!(shard.is_possible(LogId(3)));

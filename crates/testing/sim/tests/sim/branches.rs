@@ -84,7 +84,7 @@ fn a_holder_with_a_later_snapshot_of_its_volume_than_the_keepers_overwrites_no_n
 
 #[test]
 fn check_and_status_name_a_disk_whose_blocks_a_later_snapshot_has_replaced() {
-    Cluster::simulate(1, Layout::of(HOSTS), async |cluster| {
+    Cluster::simulate(1, Layout::of(HOSTS).scattered(), async |cluster| {
         save_often(&cluster, "disk", OLD).await;
         cluster.sleep(2 * QUIET).await;
         let (mut backups, (keepers, _)) = (back_up(&cluster), locate(&cluster, "disk").await);
@@ -309,7 +309,7 @@ impl Wear {
 fn wear(layout: Layout, has_power_cuts: bool, snapshots_kept: u64) -> [Wear; 2] {
     const BLOCKS: u64 = 4096;
     const ROUNDS: std::ops::Range<u64> = 10..60;
-    Cluster::simulate(1, layout, async |cluster| {
+    Cluster::simulate(1, layout.scattered(), async |cluster| {
         fill_mebibytes(&cluster, &create(&cluster, "disk", 0).await, BLOCKS / 256, OLD).await;
         let (random, mut expected) = (Random::new(7), vec![OLD; BLOCKS as usize]);
         let delete =
