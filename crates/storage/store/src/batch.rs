@@ -15,7 +15,7 @@ use crate::place::Placing;
 use crate::promote::Sources;
 use crate::record::Record;
 use crate::root::Root;
-use crate::rules::{self, Difference};
+use crate::rules::{self, Difference, Incoming};
 use crate::shared::{Amend, Amendment, Merge, Shared};
 use crate::space::{Allocator, Order, Promise};
 use crate::{CopyInfo, ReadError, Space, WriteError};
@@ -70,9 +70,9 @@ pub struct United {
     pub object: ObjectId,
     coverage: Coverage,
     /// From write-back.
-    pub blocks: Vec<Block>,
+    pub blocks: Vec<Incoming>,
     /// From other copies.
-    fills: Vec<Block>,
+    fills: Vec<Incoming>,
 }
 
 /// What is to become of one copy.
@@ -265,7 +265,7 @@ impl<'a> Batch<'a> {
                 new.coverage.merge(coverage);
                 let staged = |block: &Block| sources.entry(*object, block.index, &block.content);
                 let difference = rules::merge(&map, &blocks, has_fills, staged, &mut placing.arrivals);
-                self.breath.spend(2_000 + 400 * blocks.len()).await;
+                self.breath.spend(2_000 + 100 * blocks.len()).await;
                 if let Some(plan) = Plan::new(old, new, &map, difference) {
                     self.place(plan, &map, &mut placing).await;
                 }
@@ -282,17 +282,16 @@ impl<'a> Batch<'a> {
     async fn unite(&mut self, merges: &mut [Merge]) -> Vec<United> {
         let mut united: BTreeMap<ObjectId, United> = BTreeMap::new();
         for merge in merges {
-            for (mut change, watch) in std::mem::take(&mut merge.changes).into_iter().zip(&merge.watches) {
+            let mut sums = &merge.local_checksums[..];
+            for (change, watch) in std::mem::take(&mut merge.changes).into_iter().zip(&merge.watches) {
+                let own = sums.split_off(..change.blocks.len()).expect("there is one for each block");
                 if !watch.is_interrupted() {
                     let object = change.object;
                     let all = united.entry(object).or_insert_with(|| United { object, ..United::default() });
                     all.coverage.merge(&change.coverage);
                     let blocks = if merge.is_fill { &mut all.fills } else { &mut all.blocks };
-                    if blocks.is_empty() {
-                        *blocks = change.blocks;
-                    } else {
-                        blocks.append(&mut change.blocks);
-                    }
+                    let incoming = |(block, &local_checksum)| Incoming { block, local_checksum };
+                    blocks.extend(change.blocks.into_iter().zip(own).map(incoming));
                 }
                 self.breath.spend(300).await;
             }
@@ -354,7 +353,7 @@ impl<'a> Batch<'a> {
 }
 
 /// Whether the entry lies above the floor of one of `blocks`, which are sorted by index. No merge looks at the others.
-fn may_replace(blocks: &[Block], entry: &Entry) -> bool {
+fn may_replace(blocks: &[Incoming], entry: &Entry) -> bool {
     let from_its_index = &blocks[blocks.partition_point(|block| block.index < entry.index)..];
     from_its_index
         .iter()

@@ -11,6 +11,7 @@ use crate::pages::{Run, Via};
 use crate::place::would_fragment;
 use crate::record::Record;
 use crate::root;
+use crate::rules::Incoming;
 use crate::shared::Merge;
 use crate::watch::Watch;
 use crate::{CopyInfo, Space, WriteError};
@@ -41,7 +42,7 @@ fn origin_of(block: &Block) -> Option<Origin> {
 }
 
 /// The origins of the staged writes among `blocks` that lie wholly in runs which would cut the object up.
-fn fragmenting_origins(map: &Map, blocks: &[Block]) -> Set<Origin> {
+fn fragmenting_origins(map: &Map, blocks: &[Incoming]) -> Set<Origin> {
     let (mut origins, mut others) = (Set::default(), Set::default());
     for run in blocks.chunk_by(|a, b| b.index <= a.index + 1) {
         if run.iter().any(|block| origin_of(block).is_some()) {
@@ -131,7 +132,7 @@ impl Batch<'_> {
         maps: &[Option<Map>],
         sources: &Sources,
     ) {
-        let mut chosen: Vec<(ObjectId, &mut Block, Entry)> = Vec::new();
+        let mut chosen: Vec<(ObjectId, &mut Incoming, Entry)> = Vec::new();
         for (United { object, blocks, .. }, map) in
             window.iter_mut().zip(maps).filter(|_| !sources.0.is_empty())
         {
@@ -159,11 +160,12 @@ impl Batch<'_> {
             // One that reads badly goes by reference, like any other damage that hasn't been found yet.
             if of_source.iter().zip(&read).all(|((.., entry), bytes)| entry.verified(source, bytes).is_some())
             {
-                for ((_, block, _), bytes) in of_source.iter_mut().zip(read) {
+                for ((_, block, entry), bytes) in of_source.iter_mut().zip(read) {
                     let Content::Staged { checksum, .. } = block.content else {
                         unreachable!("it was chosen")
                     };
-                    block.content = Content::Data(BlockData { bytes, checksum });
+                    block.block.content = Content::Data(BlockData { bytes, checksum });
+                    block.local_checksum = entry.local_checksum;
                 }
                 self.emptied.push(source);
             }

@@ -75,6 +75,8 @@ pub enum Job {
 
 pub struct Merge {
     pub changes: Vec<Change>,
+    /// For each block of each change, what [`Incoming`](crate::rules::Incoming) needs.
+    pub local_checksums: Vec<u32>,
     /// One for each change, and then one for each staged copy that they draw on.
     pub watches: Vec<Watch>,
     pub space: Space,

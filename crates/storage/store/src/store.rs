@@ -13,7 +13,7 @@ use smallvec::SmallVec;
 use crate::breath::Breath;
 use crate::entry::Kind;
 use crate::pages::{Full, PAGE};
-use crate::rules::Retain;
+use crate::rules::{Incoming, Retain};
 use crate::shared::{Amendment, Job, Merge, Shared};
 use crate::space::Allocator;
 use crate::walk::Part;
@@ -132,6 +132,7 @@ impl Store {
         is_fill: bool,
     ) -> Result<(), WriteError> {
         let mut breath = Breath::default();
+        let mut local_checksums = Vec::with_capacity(changes.iter().map(|change| change.blocks.len()).sum());
         for change in &changes {
             for block in &change.blocks {
                 let intact = match &block.content {
@@ -143,12 +144,16 @@ impl Store {
                 if !intact || usize::from(block.index) >= BLOCKS_PER_OBJECT || block.floor >= block.position {
                     return Err(WriteError::Invalid);
                 }
-                breath.spend(400).await;
+                // Now, while the bytes are in the core's cache.
+                local_checksums.push(Incoming::local_checksum_of(block));
+                breath.spend(600).await;
             }
         }
         let objects: SmallVec<[_; 4]> = changes.iter().map(|change| change.object).collect();
-        let outcome =
-            self.shared.submit(|reply| Job::Merge(Merge { changes, watches, space, is_fill, reply })).await;
+        let outcome = self
+            .shared
+            .submit(|reply| Job::Merge(Merge { changes, local_checksums, watches, space, is_fill, reply }))
+            .await;
         objects.into_iter().for_each(|object| _ = self.shared.unchanged.interrupt(object));
         outcome
     }

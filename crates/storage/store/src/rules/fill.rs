@@ -13,15 +13,16 @@ use kelpie_types::{Block, Content, Coverage, Position};
 use serde::{Deserialize, Serialize};
 
 use super::Difference;
+use super::Incoming;
 use crate::entry::{self, Entry, Kind};
 use crate::map::Map;
 use crate::root;
 
 /// Cuts another copy's blocks down to what a copy with this map and coverage lacks, so that a merge of the result
 /// replaces nothing that it covers, and nothing that has bytes.
-pub fn cut(map: &Map, coverage: &Coverage, blocks: Vec<Block>) -> Vec<Block> {
+pub fn cut(map: &Map, coverage: &Coverage, blocks: Vec<Incoming>) -> Vec<Incoming> {
     let mut pieces = Vec::with_capacity(blocks.len());
-    for block in blocks {
+    for Incoming { block, local_checksum } in blocks {
         let versions = map.versions(block.index);
         let mut holes = Coverage::span(block.floor, block.position).without(coverage);
         // What a fetch that was cut short has left isn't covered, and may have been served all the same.
@@ -32,14 +33,20 @@ pub fn cut(map: &Map, coverage: &Coverage, blocks: Vec<Block>) -> Vec<Block> {
             // It may have replaced a write in an earlier hole, and then an older one mustn't show instead. That
             // write's position is unknown, so a discarded block stands in for the whole hole.
             let content = if to == block.position { block.content.clone() } else { Content::Discarded };
-            pieces.push(Block { index: block.index, position: to, floor, content });
+            pieces.push(Incoming {
+                block: Block { index: block.index, position: to, floor, content },
+                local_checksum,
+            });
         }
         let is_wanted = !holes.contains(block.position)
             && matches!(block.content, Content::Data(_))
             && entry::find(versions, (block.index, block.position))
                 .is_some_and(|mine| mine.kind != Kind::Data);
         if is_wanted {
-            pieces.push(Block { floor: just_before(block.position), ..block });
+            pieces.push(Incoming {
+                block: Block { floor: just_before(block.position), ..block },
+                local_checksum,
+            });
         }
     }
     pieces

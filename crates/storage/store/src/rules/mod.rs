@@ -7,7 +7,7 @@ pub mod fill;
 pub mod one_block;
 
 use std::cmp::Reverse;
-use std::ops::Range;
+use std::ops::{Deref, Range};
 use std::rc::Rc;
 
 use bytes::Bytes;
@@ -20,6 +20,27 @@ use crate::map::Map;
 
 /// Marks the `page` of an entry whose bytes have no page yet. The other bits say which block it is.
 pub const INCOMING: u64 = 1 << 63;
+
+/// A block that is to be merged.
+pub struct Incoming {
+    pub block: Block,
+    /// Of its bytes, if it brings any.
+    pub local_checksum: u32,
+}
+
+impl Incoming {
+    pub fn local_checksum_of(block: &Block) -> u32 {
+        if let Content::Data(data) = &block.content { entry::local_checksum(&data.bytes) } else { 0 }
+    }
+}
+
+impl Deref for Incoming {
+    type Target = Block;
+
+    fn deref(&self) -> &Block {
+        &self.block
+    }
+}
 
 /// The difference between a map and what is to become of it. Both lists are sorted by index and position.
 #[derive(Default)]
@@ -62,7 +83,7 @@ impl Difference {
 /// If they `revive`, as another copy's do, their bytes win over a discarded block with the same position.
 pub fn merge(
     map: &Map,
-    blocks: &[Block],
+    blocks: &[Incoming],
     revive: bool,
     staged: impl Fn(&Block) -> Option<Entry>,
     arrivals: &mut Vec<Bytes>,
@@ -103,7 +124,7 @@ pub fn merge(
 }
 
 /// Has an entry that brings the bytes of one of `group` name their place in `arrivals`.
-fn note_arrival(entry: &mut Entry, group: &[Block], arrivals: &mut Vec<Bytes>) {
+fn note_arrival(entry: &mut Entry, group: &[Incoming], arrivals: &mut Vec<Bytes>) {
     if entry.page & INCOMING != 0
         && let Content::Data(data) = &group[(entry.page & !INCOMING) as usize].content
     {
@@ -113,11 +134,9 @@ fn note_arrival(entry: &mut Entry, group: &[Block], arrivals: &mut Vec<Bytes>) {
 }
 
 /// The entry for the `nth` of the blocks that have come for one index.
-fn entry_for(block: &Block, nth: u64, staged: impl Fn(&Block) -> Option<Entry>) -> Entry {
+fn entry_for(block: &Incoming, nth: u64, staged: impl Fn(&Block) -> Option<Entry>) -> Entry {
     let (kind, page, checksum, local_checksum) = match &block.content {
-        Content::Data(data) => {
-            (Kind::Data, INCOMING | nth, data.checksum, entry::local_checksum(&data.bytes))
-        }
+        Content::Data(data) => (Kind::Data, INCOMING | nth, data.checksum, block.local_checksum),
         Content::Discarded => (Kind::Discarded, 0, 0, 0),
         Content::Damaged => (Kind::Damaged, 0, 0, 0),
         Content::Staged { checksum, .. } => {
@@ -125,7 +144,7 @@ fn entry_for(block: &Block, nth: u64, staged: impl Fn(&Block) -> Option<Entry>) 
             (Kind::Data, source.page, *checksum, source.local_checksum)
         }
     };
-    let Block { index, position, floor, .. } = *block;
+    let Block { index, position, floor, .. } = block.block;
     Entry { index, position, floor, kind, page, checksum, local_checksum }
 }
 

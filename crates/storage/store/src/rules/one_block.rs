@@ -5,7 +5,7 @@ use std::rc::Rc;
 use bytes::Bytes;
 use kelpie_types::{Block, BlockData, BlockMask, Content, Coverage, Pin, Position};
 
-use super::{Difference, Retain, fill};
+use super::{Difference, Incoming, Retain, fill};
 use crate::entry::{self, Entry};
 use crate::map::Map;
 use crate::{Evidence, ReadError, root};
@@ -16,6 +16,13 @@ pub struct OneBlock {
     versions: Vec<Entry>,
 }
 
+fn incoming(blocks: Vec<Block>) -> Vec<Incoming> {
+    blocks
+        .into_iter()
+        .map(|block| Incoming { local_checksum: Incoming::local_checksum_of(&block), block })
+        .collect()
+}
+
 impl OneBlock {
     /// A write as write-back sends it.
     pub fn write(position: Position, floor: Position) -> Block {
@@ -24,14 +31,17 @@ impl OneBlock {
     }
 
     pub fn merge(&mut self, coverage: &Coverage, blocks: &[Block]) {
-        self.apply(super::merge(&self.map(), blocks, false, |_| None, &mut Vec::new()));
+        self.take_in(coverage, &incoming(blocks.to_vec()), false);
+    }
+
+    fn take_in(&mut self, coverage: &Coverage, blocks: &[Incoming], revive: bool) {
+        self.apply(super::merge(&self.map(), blocks, revive, |_| None, &mut Vec::new()));
         self.coverage.merge(coverage);
     }
 
     pub fn fill(&mut self, coverage: &Coverage, blocks: Vec<Block>) {
-        let blocks = fill::cut(&self.map(), &self.coverage, blocks);
-        self.apply(super::merge(&self.map(), &blocks, true, |_| None, &mut Vec::new()));
-        self.coverage.merge(coverage);
+        let blocks = fill::cut(&self.map(), &self.coverage, incoming(blocks));
+        self.take_in(coverage, &blocks, true);
     }
 
     /// Keeps what a read at one of `versions` needs of the writes up to `as_of`.
