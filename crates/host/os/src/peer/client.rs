@@ -172,7 +172,7 @@ impl Links {
     ) -> Poll<io::Result<()>> {
         // What the inboxes send goes out in this very step, and so needn't wake it.
         shared.0.borrow_mut().requests.mute_writer();
-        wire.receive(context, |_, piece| shared.0.borrow_mut().receive(piece))?;
+        wire.receive(context, &mut *shared.0.borrow_mut())?;
         shared.deliver();
         let link = &mut *shared.0.borrow_mut();
         link.requests.unmute_writer();

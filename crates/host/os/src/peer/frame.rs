@@ -87,6 +87,29 @@ impl Decoder {
         Ok(Some(Frame { call, body }))
     }
 
+    /// How much of the body in hand has yet to arrive.
+    pub fn missing(&self) -> usize {
+        self.unfinished().map_or(0, |frame| frame.length - frame.received)
+    }
+
+    /// Has `fill` put the next bytes straight into the body, which they mustn't end. It says how many of them count.
+    ///
+    /// # Safety
+    /// `fill` is given memory that isn't initialised. It must not read a byte, or count one, that it hasn't written.
+    pub unsafe fn fill_with<E>(
+        &mut self,
+        length: usize,
+        fill: impl FnOnce(&mut [u8]) -> Result<usize, E>,
+    ) -> Result<(), E> {
+        assert!(length < self.missing(), "only `decode` ends a frame");
+        // SAFETY: the caller treats it as not initialised.
+        let filled = fill(unsafe { self.body.spare_capacity_mut()[..length].assume_init_mut() })?;
+        assert!(filled <= length);
+        // SAFETY: those bytes are within the capacity, and have been written.
+        unsafe { self.body.set_len(self.body.len() + filled) };
+        Ok(())
+    }
+
     fn make_room(&mut self, length: usize) {
         if length < ALIGNED_SIZE_MIN {
             return self.body.reserve_exact(length);

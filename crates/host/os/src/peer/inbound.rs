@@ -137,6 +137,11 @@ impl Inbound {
         self.caller.replies.borrow().weight(self.lane) >= UNSENT_MAX
     }
 
+    /// Unless the next bytes would be held.
+    pub fn decoder(&mut self, context: &Context) -> Option<&mut Decoder> {
+        (self.held.is_empty() && self.find_room(context)).then_some(&mut self.decoder)
+    }
+
     pub fn receive(&mut self, context: &Context, bytes: &[u8]) -> io::Result<()> {
         if self.held.is_empty() && self.find_room(context) {
             return self.admit(bytes);

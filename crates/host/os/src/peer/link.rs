@@ -16,6 +16,7 @@ use super::Channel;
 use super::frame::{ABORT, Decoder, Frame, POLL};
 use super::segment::Piece;
 use super::streams::Streams;
+use super::wire::Recipient;
 
 pub struct Link {
     pub requests: Streams,
@@ -108,21 +109,6 @@ impl Link {
         self.calls.get_mut(&call).expect("it has just been listed").caller = Caller::Inbox(back);
     }
 
-    pub fn receive(&mut self, piece: Piece) -> io::Result<()> {
-        match piece {
-            Piece::Credit(lane, bytes) => self.requests.add_credit(lane, bytes),
-            Piece::Data(lane, mut bytes) => {
-                let begun = self.replies.iter().position(|&(other, _)| other == lane);
-                let mut decoder = begun.map(|index| self.replies.swap_remove(index).1).unwrap_or_default();
-                while let Some(frame) = decoder.decode(&mut bytes).map_err(io::Error::other)? {
-                    self.answer(frame);
-                }
-                self.replies.extend(decoder.has_begun().then_some((lane, decoder)));
-            }
-        }
-        Ok(())
-    }
-
     fn answer(&mut self, frame: Frame) {
         let outcome = if frame.call & ABORT == 0 { Ok(frame.body) } else { Err(NetError::TooLarge) };
         self.end(frame.call & !ABORT, outcome);
@@ -164,6 +150,27 @@ impl Link {
         self.requests.clear();
         self.replies = Vec::new();
         Vec::from_iter(self.calls.keys().copied()).into_iter().for_each(|call| self.end(call, Err(error)));
+    }
+}
+
+impl Recipient for Link {
+    fn receive(&mut self, _: &Context, piece: Piece) -> io::Result<()> {
+        match piece {
+            Piece::Credit(lane, bytes) => self.requests.add_credit(lane, bytes),
+            Piece::Data(lane, mut bytes) => {
+                let begun = self.replies.iter().position(|&(other, _)| other == lane);
+                let mut decoder = begun.map(|index| self.replies.swap_remove(index).1).unwrap_or_default();
+                while let Some(frame) = decoder.decode(&mut bytes).map_err(io::Error::other)? {
+                    self.answer(frame);
+                }
+                self.replies.extend(decoder.has_begun().then_some((lane, decoder)));
+            }
+        }
+        Ok(())
+    }
+
+    fn decoder(&mut self, _: &Context, lane: Lane) -> Option<&mut Decoder> {
+        self.replies.iter_mut().find(|(other, _)| *other == lane).map(|(_, decoder)| decoder)
     }
 }
 

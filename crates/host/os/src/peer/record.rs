@@ -177,14 +177,36 @@ impl Opener {
         };
         let nonce = self.key.next_nonce();
         let padded = self.key.key.open_in_place(nonce, Aad::from(header), &mut record[HEADER_SIZE..]);
-        let padded = padded.map_err(|_| Error::DecryptError)?;
+        self.unwrap_content(padded.map_err(|_| Error::DecryptError)?).map(Some)
+    }
+
+    /// The room that [`open_into`](Self::open_into) needs, if a whole record is at the front of `input`.
+    pub fn room_needed(input: &[u8]) -> Option<usize> {
+        let length = body_length(input.first_chunk()?).ok()?;
+        length.checked_sub(TAG_SIZE).filter(|_| input.len() >= HEADER_SIZE + length)
+    }
+
+    /// Takes that record off, and puts its data at the start of `room`, which is only written to before it is filled.
+    /// Gives the data's length.
+    pub fn open_into(&mut self, input: &mut &mut [u8], room: &mut [u8]) -> Result<usize, Error> {
+        assert_eq!(Self::room_needed(input), Some(room.len()));
+        let record = input.split_off_mut(..HEADER_SIZE + room.len() + TAG_SIZE).expect("it is whole");
+        let (header, rest) = record.split_at(HEADER_SIZE);
+        let ((sealed, tag), nonce) = (rest.split_at(room.len()), self.key.next_nonce());
+        let opened = self.key.key.open_separate_gather(nonce, Aad::from(header), sealed, tag, room);
+        opened.map_err(|_| Error::DecryptError)?;
+        self.unwrap_content(room).map(<[u8]>::len)
+    }
+
+    /// The data at the start of a record's plaintext. It acts on anything else.
+    fn unwrap_content<'a>(&mut self, padded: &'a [u8]) -> Result<&'a [u8], Error> {
         let end = padded.iter().rposition(|&byte| byte != 0).ok_or(InvalidMessage::InvalidContentType)?;
         match (padded[end], &padded[..end]) {
-            (APPLICATION_DATA, data) => Ok(Some(data)),
+            (APPLICATION_DATA, data) => Ok(data),
             (HANDSHAKE, message) if message == KEY_UPDATE || message == KEY_UPDATE_REQUEST => {
                 self.schedule.is_update_requested.fetch_or(message == KEY_UPDATE_REQUEST, Relaxed);
                 self.key = self.schedule.next_key(Direction::Receiving)?;
-                Ok(Some(&[]))
+                Ok(&[])
             }
             (ALERT, &[_, description]) => Err(Error::AlertReceived(description.into())),
             _ => Err(InvalidMessage::UnexpectedMessage("after the handshake").into()),

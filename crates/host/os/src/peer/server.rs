@@ -14,12 +14,13 @@ use kelpie_env::{Lane, Remote, Service};
 use tokio::task::spawn_local;
 
 use super::dispatch::Handler;
+use super::frame::Decoder;
 use super::handshake::Session;
 use super::inbound::{Caller, Inbound, Rooms};
 use super::segment::Piece;
 use super::streams::WINDOW;
 use super::ticker::{Alarm, Ticker, ticks};
-use super::wire::Wire;
+use super::wire::{Recipient, Wire};
 use super::{Channel, LANES};
 use crate::keyring::Retirement;
 
@@ -120,7 +121,7 @@ impl Connection {
         lanes.used.iter_mut().try_for_each(|inbound| inbound.resume(context))?;
         let is_shared = lanes.channel == Channel::Shared;
         if is_shared || lanes.used.iter().all(|inbound| inbound.held_bytes() == 0) {
-            wire.receive(context, |context, piece| lanes.receive(context, piece))?;
+            wire.receive(context, lanes)?;
         }
         for inbound in &mut lanes.used {
             inbound.follow_claim(ticked)?;
@@ -152,7 +153,7 @@ impl Connection {
     }
 }
 
-impl Lanes {
+impl Recipient for Lanes {
     fn receive(&mut self, context: &Context, piece: Piece) -> io::Result<()> {
         // Replies need no credit. A caller sends some only to learn whether this end is still there.
         let Piece::Data(lane, bytes) = piece else { return Ok(()) };
@@ -165,6 +166,12 @@ impl Lanes {
         Ok(())
     }
 
+    fn decoder(&mut self, context: &Context, lane: Lane) -> Option<&mut Decoder> {
+        self.inbound(lane).decoder(context)
+    }
+}
+
+impl Lanes {
     fn inbound(&mut self, lane: Lane) -> &mut Inbound {
         let index = self.used.iter().position(|inbound| inbound.lane == lane).unwrap_or_else(|| {
             let handler = match self.passed_on.iter().find(|(passed_on, _)| *passed_on == lane) {

@@ -6,12 +6,13 @@ use std::pin::{Pin, pin};
 use std::task::{Context, Poll};
 
 use futures::FutureExt;
-use kelpie_env::{Class, poll_again_later};
+use kelpie_env::{Class, Lane, poll_again_later};
 use tokio::io::{AsyncRead, ReadBuf};
 use tokio::net::TcpStream;
 use tokio::net::tcp::OwnedReadHalf;
 
 use super::Channel;
+use super::frame::Decoder;
 use super::handshake::Session;
 use super::record::{Opener, RECORD_SIZE_MAX};
 use super::segment::{Demultiplexer, Piece};
@@ -24,14 +25,25 @@ use crate::thread_pool::Outcome;
 /// The most that is read or written before other tasks get a turn: about 60 µs of work.
 pub const STEP_SIZE: usize = 256 << 10;
 
+/// A record this long is probably from the middle of a long message, and is then decrypted straight into that.
+const UNCOPIED_SIZE_MIN: usize = 8 << 10;
+
 thread_local! {
     /// Emptied before each step ends, so it stays in the core's cache, and an idle connection holds no buffer.
     static RECORDS: RefCell<Box<[u8]>> = RefCell::new(vec![0; RECORD_SIZE_MAX + STEP_SIZE].into());
 }
 
+/// Whoever takes what arrives on a connection.
+pub trait Recipient {
+    fn receive(&mut self, context: &Context, piece: Piece) -> io::Result<()>;
+
+    /// The one that would be given the lane's next bytes, unless they would have to wait.
+    fn decoder(&mut self, context: &Context, lane: Lane) -> Option<&mut Decoder>;
+}
+
 pub struct Wire {
     socket: OwnedReadHalf,
-    class: Class,
+    channel: Channel,
     opener: Opener,
     /// The start of a record whose end has yet to arrive.
     unfinished: Vec<u8>,
@@ -49,7 +61,7 @@ impl Wire {
         let (socket, write_half) = socket.into_split();
         Ok(Self {
             socket,
-            class: channel.class(),
+            channel,
             opener: session.opener,
             unfinished: Vec::new(),
             segments: Demultiplexer::new(channel),
@@ -74,7 +86,7 @@ impl Wire {
         }
         if offload::should_send(writer.unsent()) {
             self.offloaded = self.writer.take().map(|mut writer| {
-                offload::run(self.class, || {
+                offload::run(self.channel.class(), || {
                     let sent = writer.write_all();
                     (writer, sent)
                 })
@@ -99,11 +111,7 @@ impl Wire {
     }
 
     /// Reads one step, and delivers what it brings. Wakes the task when there is more to do.
-    pub fn receive(
-        &mut self,
-        context: &mut Context,
-        mut deliver: impl FnMut(&Context, Piece) -> io::Result<()>,
-    ) -> io::Result<()> {
+    pub fn receive(&mut self, context: &mut Context, recipient: &mut impl Recipient) -> io::Result<()> {
         if self.socket.as_ref().poll_read_ready(context)?.is_pending() {
             return Ok(());
         }
@@ -119,9 +127,21 @@ impl Wire {
             begun.copy_from_slice(&self.unfinished);
             let length = begun.len() + room.filled().len();
             let mut records = &mut buffer[..length];
-            while let Some(mut plaintext) = self.opener.open(&mut records).map_err(io::Error::other)? {
+            loop {
+                if let Some(room) = Opener::room_needed(records).filter(|&room| room >= UNCOPIED_SIZE_MIN)
+                    && let Channel::Dedicated(lane) = self.channel
+                    && let Some(decoder) = recipient.decoder(context, lane).filter(|it| it.missing() > room)
+                {
+                    // SAFETY: `open_into` has the cipher fill all of the room before it looks at any.
+                    unsafe { decoder.fill_with(room, |room| self.opener.open_into(&mut records, room)) }
+                        .map_err(io::Error::other)?;
+                    continue;
+                }
+                let Some(mut plaintext) = self.opener.open(&mut records).map_err(io::Error::other)? else {
+                    break;
+                };
                 while let Some(piece) = self.segments.next(&mut plaintext).map_err(io::Error::other)? {
-                    deliver(context, piece)?;
+                    recipient.receive(context, piece)?;
                 }
             }
             self.unfinished = records.to_vec();
@@ -135,7 +155,7 @@ impl Wire {
 
     /// After a look at the other sockets. What no guest waits for also queues with the thread's other long work.
     fn take_another_step(&self, context: &mut Context) {
-        match self.class {
+        match self.channel.class() {
             Class::Background => poll_again_later(context),
             Class::Urgent | Class::Guest => drop(pin!(tokio::task::yield_now()).poll(context)),
         }
