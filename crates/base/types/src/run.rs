@@ -12,7 +12,7 @@ use crate::{BLOCK_SIZE, BlockData, BlockMask};
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct BlockRun {
     pub checksums: SmallVec<[u32; 4]>,
-    /// Last, since a long message is received so that it ends on a page boundary. These are then aligned for direct I/O.
+    /// Last, since a staged write is received so that it ends on a page boundary. These are then aligned for direct I/O.
     #[serde(with = "crate::codec::shared")]
     pub bytes: Bytes,
 }

@@ -37,6 +37,16 @@ impl Aligned {
     pub fn new(length: usize) -> Self {
         // With finer sizes the pool often lacks the one wanted, and a new buffer has to be cleared.
         let count = length.div_ceil(ALIGNMENT).next_power_of_two();
+        Self::of_pages(count, length)
+    }
+
+    /// For a message that has a little more than its blocks, whose number is often a power of two.
+    pub fn with_envelope(length: usize) -> Self {
+        Self::of_pages((length / ALIGNMENT).next_power_of_two() + 1, length.next_multiple_of(ALIGNMENT))
+    }
+
+    fn of_pages(count: usize, length: usize) -> Self {
+        assert!(length <= count * ALIGNMENT);
         let mut spare = spare();
         let reused = spare.by_pages.get_mut(&count).and_then(Vec::pop);
         spare.bytes -= reused.as_deref().map_or(0, size_of_val);
@@ -112,7 +122,7 @@ impl Deref for Aligned {
     type Target = [u8];
 
     fn deref(&self) -> &[u8] {
-        // SAFETY: pages are initialised bytes with no padding, and `new` made at least `length` of them.
+        // SAFETY: pages are initialised bytes with no padding, and `of_pages` made at least `length` of them.
         unsafe { std::slice::from_raw_parts(self.pages.as_ptr().cast(), self.length) }
     }
 }

@@ -4,7 +4,7 @@
 //! `ring` is the usual one, and `pool` is the fallback where io_uring or direct I/O is refused. A file that is in
 //! memory needs neither.
 
-mod aligned;
+pub(crate) mod aligned;
 mod directory;
 mod dsync;
 mod file;

@@ -1,8 +1,10 @@
 //! Messages in a lane's stream: the body's length (4 bytes), the call's number (8), and the body.
 //! Numbers are little-endian. A reply repeats its request's number. See also [`ABORT`].
 
-use bytes::{Buf, Bytes};
-use kelpie_env::{ALIGNMENT, MESSAGE_SIZE_MAX};
+use bytes::Bytes;
+use kelpie_env::MESSAGE_SIZE_MAX;
+
+use super::body::Body;
 
 pub const HEADER_SIZE: usize = 12;
 /// Added to a call's number in an empty frame, to end the call without a reply. From the caller it says
@@ -10,8 +12,6 @@ pub const HEADER_SIZE: usize = 12;
 pub const ABORT: u64 = 1 << 63;
 /// Added to a request's number, and not to its reply's: the caller expects to send another at once.
 pub const POLL: u64 = 1 << 62;
-/// A body this long is placed to end on a page boundary, so that blocks at its end can go to a drive uncopied.
-const ALIGNED_SIZE_MIN: usize = 64 << 10;
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Frame {
@@ -37,9 +37,8 @@ pub fn header(call: u64, length: u32) -> [u8; HEADER_SIZE] {
 pub struct Decoder {
     header: [u8; HEADER_SIZE],
     header_filled: usize,
-    body: Vec<u8>,
-    /// How much of `body` is only there to align the rest.
-    padding: usize,
+    body: Body,
+    is_for_drive: bool,
 }
 
 /// A frame of which only a part has arrived.
@@ -51,6 +50,11 @@ pub struct Unfinished {
 }
 
 impl Decoder {
+    /// For messages that end with blocks which go straight to a drive.
+    pub(super) fn for_drive() -> Self {
+        Self { is_for_drive: true, ..Self::default() }
+    }
+
     pub fn has_begun(&self) -> bool {
         self.header_filled > 0
     }
@@ -61,7 +65,7 @@ impl Decoder {
         (self.header_filled == HEADER_SIZE).then(|| Unfinished {
             call: u64::from_le_bytes(call),
             length: u32::from_le_bytes([a, b, c, d]) as usize,
-            received: self.body.len() - self.padding,
+            received: self.body.received(),
         })
     }
 
@@ -74,49 +78,20 @@ impl Decoder {
         if length > MESSAGE_SIZE_MAX {
             return Err(Oversized(length));
         }
-        if self.body.capacity() == 0 {
-            self.make_room(length);
+        if !self.body.has_room() {
+            self.body = Body::new(length, self.is_for_drive);
         }
-        self.body.extend_from_slice(take(input, length - received));
-        if self.body.len() < self.padding + length {
+        self.body.extend(take(input, length - received));
+        if self.body.received() < length {
             return Ok(None);
         }
         self.header_filled = 0;
-        let mut body = Bytes::from(std::mem::take(&mut self.body));
-        body.advance(std::mem::take(&mut self.padding));
-        Ok(Some(Frame { call, body }))
+        Ok(Some(Frame { call, body: std::mem::take(&mut self.body).into() }))
     }
 
-    /// How much of the body in hand has yet to arrive.
-    pub fn missing(&self) -> usize {
-        self.unfinished().map_or(0, |frame| frame.length - frame.received)
-    }
-
-    /// Has `fill` put the next bytes straight into the body, which they mustn't end. It says how many of them count.
-    ///
-    /// # Safety
-    /// `fill` is given memory that isn't initialised. It must not read a byte, or count one, that it hasn't written.
-    pub unsafe fn fill_with<E>(
-        &mut self,
-        length: usize,
-        fill: impl FnOnce(&mut [u8]) -> Result<usize, E>,
-    ) -> Result<(), E> {
-        assert!(length < self.missing(), "only `decode` ends a frame");
-        // SAFETY: the caller treats it as not initialised.
-        let filled = fill(unsafe { self.body.spare_capacity_mut()[..length].assume_init_mut() })?;
-        assert!(filled <= length);
-        // SAFETY: those bytes are within the capacity, and have been written.
-        unsafe { self.body.set_len(self.body.len() + filled) };
-        Ok(())
-    }
-
-    fn make_room(&mut self, length: usize) {
-        if length < ALIGNED_SIZE_MIN {
-            return self.body.reserve_exact(length);
-        }
-        self.body.reserve_exact(length + ALIGNMENT);
-        self.padding = (self.body.as_ptr().addr() + length).wrapping_neg() % ALIGNMENT;
-        self.body.resize(self.padding, 0);
+    /// The body in hand, if so many more bytes wouldn't end it. Only [`decode`](Self::decode) may do that.
+    pub(super) fn body_beyond(&mut self, length: usize) -> Option<&mut Body> {
+        self.unfinished().filter(|frame| frame.received + length < frame.length).map(|_| &mut self.body)
     }
 }
 
@@ -134,15 +109,18 @@ mod tests {
     use super::*;
 
     #[test]
-    fn a_long_body_ends_on_a_page_boundary() {
-        let body: Vec<u8> = (0..ALIGNED_SIZE_MIN + 77).map(|at| at as u8).collect();
+    fn a_long_body_for_a_drive_ends_on_a_page_boundary() {
+        let body: Vec<u8> = (0..(64 << 10) + 77).map(|at| at as u8).collect();
         let (stream, mut decoder) =
-            ([&header(1, body.len() as u32)[..], &body].concat().repeat(2), Decoder::default());
+            ([&header(1, body.len() as u32)[..], &body].concat().repeat(2), Decoder::for_drive());
         let frames: Vec<_> =
             stream.chunks(1).filter_map(|mut byte| decoder.decode(&mut byte).unwrap()).collect();
         assert_eq!(frames.len(), 2);
         for frame in frames {
-            assert!(frame.body == body && frame.body.as_ptr_range().end.addr().is_multiple_of(ALIGNMENT));
+            assert!(
+                frame.body == body
+                    && frame.body.as_ptr_range().end.addr().is_multiple_of(kelpie_env::ALIGNMENT)
+            );
         }
     }
 

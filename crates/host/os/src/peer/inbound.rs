@@ -120,7 +120,9 @@ pub struct Inbound {
 
 impl Inbound {
     pub fn new(lane: Lane, handler: Handler, caller: Rc<Caller>, rooms: Rooms) -> Self {
-        let (waiter, decoder, claim, held) = Default::default();
+        let (waiter, claim, held) = Default::default();
+        let has_staged_writes = matches!(lane, Lane::HolderBulk | Lane::Surge);
+        let decoder = if has_staged_writes { Decoder::for_drive() } else { Decoder::default() };
         let exit = Rc::new(Exit { lane, caller: caller.clone(), running: rooms.running.clone() });
         Self { lane, handler, caller, rooms, exit, waiter, decoder, claim, held, admitted: 0 }
     }

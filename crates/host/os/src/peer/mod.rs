@@ -7,6 +7,7 @@
 //! Requests flow only from the end that connected. Each connection is one task, which both reads
 //! and writes, and has no timer of its own. Rustls makes the `handshake`, and `record` does the rest of TLS.
 
+mod body;
 mod client;
 mod dispatch;
 pub mod frame;

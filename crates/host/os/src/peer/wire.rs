@@ -130,10 +130,10 @@ impl Wire {
             loop {
                 if let Some(room) = Opener::room_needed(records).filter(|&room| room >= UNCOPIED_SIZE_MIN)
                     && let Channel::Dedicated(lane) = self.channel
-                    && let Some(decoder) = recipient.decoder(context, lane).filter(|it| it.missing() > room)
+                    && let Some(body) = recipient.decoder(context, lane).and_then(|it| it.body_beyond(room))
                 {
                     // SAFETY: `open_into` has the cipher fill all of the room before it looks at any.
-                    unsafe { decoder.fill_with(room, |room| self.opener.open_into(&mut records, room)) }
+                    unsafe { body.fill_with(room, |room| self.opener.open_into(&mut records, room)) }
                         .map_err(io::Error::other)?;
                     continue;
                 }
