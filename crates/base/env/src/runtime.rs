@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use futures::FutureExt;
 use futures::future::{AbortHandle, abortable};
-use tokio::sync::Notify;
+use tokio::sync::{Notify, oneshot};
 
 use crate::racing::{Limit, Timeout};
 use crate::{Bound, BoundCounts, Bounds, Local};
@@ -30,6 +30,9 @@ impl Sub for Instant {
     }
 }
 
+/// Work for any thread. It must never block.
+pub type Job = Box<dyn FnOnce() + Send>;
+
 /// A single-threaded executor with a clock.
 pub trait Runtime {
     /// It may stop, or run at any rate. So it decides when to try something, and never what is true.
@@ -51,6 +54,11 @@ pub trait Runtime {
     /// For how much of the time since it last asked this thread has been awake, from 0 to 1.
     fn busy_share(&self) -> f32 {
         0.0
+    }
+
+    /// Takes a job that goes over so many bytes to another thread, if this one has no time for it.
+    fn offloader(&self, _bytes: usize) -> Option<fn(Job)> {
+        None
     }
 
     /// Whether to assert, as it runs, the invariants that cost too much for a real node.
@@ -148,6 +156,18 @@ impl Rt {
             Some(delay) => self.spawn(delay.map(|()| send())),
             None => send(),
         }
+    }
+
+    /// Has another thread do `work`, which goes over so many bytes, if this one is saturated. Otherwise gives it back.
+    pub fn offload<T, W>(&self, bytes: usize, work: W) -> Result<impl Future<Output = T> + use<T, W>, W>
+    where
+        T: Send + 'static,
+        W: FnOnce() -> T + Send + 'static,
+    {
+        let Some(start) = self.0.offloader(bytes) else { return Err(work) };
+        let (sender, outcome) = oneshot::channel();
+        start(Box::new(move || drop(sender.send(work()))));
+        Ok(outcome.map(|outcome| outcome.expect("every job is run")))
     }
 
     pub fn sleep(&self, duration: Duration) -> Local<'static, ()> {

@@ -42,7 +42,12 @@ impl BlockData {
     }
 
     pub fn checksum_of(object: ObjectId, index: u16, bytes: &[u8]) -> u32 {
-        crc32c(bytes) ^ address_hash(object, index)
+        Self::checksum_from_crc(object, index, crc32c(bytes))
+    }
+
+    /// For bytes whose [`crc32c`] was worked out before their address was known.
+    pub fn checksum_from_crc(object: ObjectId, index: u16, crc: u32) -> u32 {
+        crc ^ address_hash(object, index)
     }
 }
 

@@ -22,7 +22,7 @@ use std::time::Duration;
 
 pub use client::{
     Fault, Inspection, Inspections, Loss, Needed, Needs, Objects, ReadError, Remains, StagedWrite, Staging,
-    Stagings, StoreError, Terms, Unsure, Urgency,
+    Stagings, StoreError, Summed, Terms, Unsure, Urgency,
 };
 pub use collect::{AuditCost, Audited, CheckpointId};
 use kelpie_drives::Drives;

@@ -62,7 +62,7 @@ pub fn should_send(bytes: usize) -> bool {
     bytes >= SEND_SIZE_MIN && is_saturated()
 }
 
-/// The same for merely copying them.
+/// The same for merely copying them, or working out their checksums.
 pub fn should_copy(bytes: usize) -> bool {
     bytes >= COPY_SIZE_MIN && is_saturated()
 }

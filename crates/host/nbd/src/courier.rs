@@ -76,3 +76,31 @@ impl Drop for Courier {
         self.socket.lock().expect("nothing panics under this lock").take();
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use std::future::poll_fn;
+    use std::io::Read;
+    use std::os::fd::AsRawFd;
+    use std::os::unix::net::UnixStream;
+
+    use super::*;
+
+    #[tokio::test]
+    async fn it_tells_exactly_how_much_a_socket_took_and_counts_the_most_until_then() {
+        let (ours, mut theirs) = UnixStream::pair().unwrap();
+        ours.set_nonblocking(true).unwrap();
+        let (mut courier, data) =
+            (Courier::new(ours.as_raw_fd()), Bytes::from_iter((0..16 << 20).map(|at| (at % 251) as u8)));
+        courier.send(vec![data.slice(..28), data.slice(28..)]);
+        assert_eq!(courier.bytes_under_way(), data.len());
+        let first = poll_fn(|cx| courier.poll(cx)).await.unwrap().unwrap();
+        assert!(first.has_filled_socket && first.bytes > 0 && courier.bytes_under_way() == 0);
+        courier.send(vec![data.slice(first.bytes..)]);
+        let second = poll_fn(|cx| courier.poll(cx)).await.unwrap().unwrap();
+        drop((courier, ours));
+        let mut received = Vec::new();
+        theirs.read_to_end(&mut received).unwrap();
+        assert!(received == data[..first.bytes + second.bytes]);
+    }
+}

@@ -5,7 +5,7 @@ use std::rc::Rc;
 use std::sync::{Mutex, MutexGuard, OnceLock};
 use std::time::{Duration, SystemTime};
 
-use kelpie_env::{Bound, BoundCounts, Bounds, Instant, Local, Rt, Runtime};
+use kelpie_env::{Bound, BoundCounts, Bounds, Class, Instant, Job, Local, Rt, Runtime};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use rustix::time::{ClockId, clock_gettime};
 
@@ -155,6 +155,10 @@ impl Runtime for Host {
         offload::busy_share()
     }
 
+    fn offloader(&self, bytes: usize) -> Option<fn(Job)> {
+        offload::should_copy(bytes).then_some(|job| drop(offload::run(Class::Guest, job)))
+    }
+
     fn bounds(&self) -> Bounds {
         BOUNDS.get().copied().unwrap_or(Bounds::STANDARD)
     }
@@ -181,6 +185,17 @@ impl Runtime for Host {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_saturated_thread_gives_long_jobs_away_and_keeps_short_ones() {
+        crate::run(async |rt| {
+            rt.sleep(Duration::from_millis(1)).await;
+            std::thread::sleep(Duration::from_millis(1));
+            let where_run = || std::thread::current().id();
+            assert!(rt.offload(4096, where_run).is_err());
+            assert_ne!(rt.offload(1 << 20, where_run).ok().unwrap().await, where_run());
+        });
+    }
 
     #[test]
     fn only_long_work_leaves_a_thread_and_only_until_it_sleeps() {

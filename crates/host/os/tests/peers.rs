@@ -177,7 +177,7 @@ fn messages_of_every_size_come_back_on_every_lane() {
         let pair = Pair::new(&rt);
         let sizes = [0, 1, 4096, 16_372, 16_373, 256 << 10, MIB + 1, MESSAGE_SIZE_MAX];
         let requests = sizes.map(|size| (0..size).map(|index| (index % 251) as u8).collect::<Bytes>());
-        let lanes = [Lane::Control, Lane::Guest, Lane::Bulk, Lane::Repair];
+        let lanes = [Lane::Control, Lane::Guest, Lane::Bulk, Lane::Repair, Lane::Surge];
         let exchange = async |lane| {
             let replies = try_join_all(requests.clone().map(|request| pair.call(lane, request))).await;
             assert!(replies.unwrap() == requests);

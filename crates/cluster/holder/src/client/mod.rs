@@ -30,7 +30,7 @@ pub use last_copies::{Needs, StagedWrite};
 pub use loss::{Loss, Needed, Remains, Unsure};
 pub use read::ReadError;
 use reader::Reader;
-pub use staged::{Staging, Stagings};
+pub use staged::{Staging, Stagings, Summed};
 pub use write_back::{StoreError, Terms, Urgency};
 
 use crate::STAGING_NODES;

@@ -14,7 +14,7 @@ use futures::FutureExt;
 use kelpie_env::yield_now;
 use kelpie_epoch::{Feature, Nodes};
 use kelpie_peers::{Call, Hedge, Once, Peers};
-use kelpie_types::{BlockData, BlockRuns, NodeId};
+use kelpie_types::{BLOCK_SIZE, BlockData, BlockMask, BlockRuns, NodeId, ObjectId};
 
 use super::ReadError;
 use super::ranking::{QUEUEING_MAX, Ranking};
@@ -242,6 +242,12 @@ fn waiting(requests: &[Weak<Request>]) -> impl Iterator<Item = Rc<Request>> {
     requests.iter().filter_map(Weak::upgrade).filter(|request| !request.is_settled.get())
 }
 
+/// Whether each block is intact.
+fn checks(object: ObjectId, indices: &BlockMask, data: &BlockRuns) -> impl Iterator<Item = bool> {
+    let check = move |(index, (bytes, checksum))| BlockData::checksum_of(object, index, bytes) == checksum;
+    indices.iter().zip(data.iter()).map(check)
+}
+
 impl Request {
     fn claim_hedge(&self) -> bool {
         if self.blocks <= SHORT_READ_BLOCKS {
@@ -261,8 +267,16 @@ impl Request {
         if !data.has_blocks(self.blocks) {
             return false;
         }
-        for (count, (index, (bytes, checksum))) in (1..).zip(self.wanted.blocks.iter().zip(data.iter())) {
-            if BlockData::checksum_of(self.wanted.object, index, bytes) != checksum {
+        let Wanted { object, ref blocks, .. } = self.wanted;
+        if self.blocks > SHORT_READ_BLOCKS {
+            let (blocks, data) = (blocks.clone(), data.clone());
+            let check = move || checks(object, &blocks, &data).all(|is_intact| is_intact);
+            if let Ok(is_intact) = self.reader.peers.rt().offload(self.blocks * BLOCK_SIZE, check) {
+                return is_intact.await;
+            }
+        }
+        for (count, is_intact) in (1..).zip(checks(object, blocks, data)) {
+            if !is_intact {
                 return false;
             }
             if count % CHECKSUMS_PER_YIELD == 0 && count < self.blocks {

@@ -4,11 +4,11 @@ use std::cell::{Ref, RefCell};
 use std::rc::Rc;
 
 use bytes::Bytes;
-use kelpie_env::Signal;
+use kelpie_env::{Rt, Signal};
 use kelpie_epoch::Nodes;
 use kelpie_types::{
-    BLOCK_SIZE, Block, BlockData, BlockRun, Change, Content, Map, NodeId, ObjectId, Position, fingerprint,
-    readdress,
+    BLOCK_SIZE, Block, BlockData, BlockRun, Change, Content, Map, NodeId, ObjectId, Position, crc32c,
+    fingerprint, readdress,
 };
 
 use crate::messages::StagedRun;
@@ -31,12 +31,35 @@ pub struct Staging {
 /// The staged writes of one checkpoint, by the position of the record that points to each.
 pub type Stagings = Map<Position, Rc<Staging>>;
 
+/// Whole blocks, with all that staging needs to have gone over them for.
+#[derive(Default)]
+pub struct Summed {
+    bytes: Bytes,
+    crcs: Vec<u32>,
+    fingerprints: Vec<u32>,
+}
+
+impl Summed {
+    pub async fn of(rt: &Rt, bytes: Bytes) -> Self {
+        let length = bytes.len();
+        let sum = || {
+            // In one pass, so that the second finds the block in the core's cache.
+            let (crcs, fingerprints) =
+                bytes.chunks(BLOCK_SIZE).map(|it| (crc32c(it), fingerprint(it))).unzip();
+            Self { bytes, crcs, fingerprints }
+        };
+        match rt.offload(length, sum) {
+            Ok(summed) => summed.await,
+            Err(sum) => sum(),
+        }
+    }
+}
+
 impl Staging {
-    /// For whole blocks, from index `first` on.
-    pub fn new(object: ObjectId, first: u16, bytes: Bytes) -> Rc<Self> {
-        // In one pass, so that the second finds the block in the core's cache.
-        let sums = |(block, index)| (BlockData::checksum_of(object, index, block), fingerprint(block));
-        let (checksums, fingerprints) = bytes.chunks(BLOCK_SIZE).zip(first..).map(sums).unzip();
+    /// For blocks from index `first` on.
+    pub fn new(object: ObjectId, first: u16, Summed { bytes, crcs, fingerprints }: Summed) -> Rc<Self> {
+        let address = |(crc, index)| BlockData::checksum_from_crc(object, index, crc);
+        let checksums = crcs.into_iter().zip(first..).map(address).collect();
         Rc::new(Self {
             object,
             first,
@@ -51,7 +74,7 @@ impl Staging {
 
     /// What an earlier writer staged.
     pub fn inherited(object: ObjectId) -> Rc<Self> {
-        Self::new(object, 0, Bytes::new())
+        Self::new(object, 0, Summed::default())
     }
 
     /// How many of its blocks this node has in memory.

@@ -7,7 +7,7 @@ use std::rc::Rc;
 
 use bytes::Bytes;
 use kelpie_env::YieldBudget;
-use kelpie_holder::Staging;
+use kelpie_holder::{Staging, Summed};
 use kelpie_inode::slot_runs;
 use kelpie_peers::Transfer;
 use kelpie_types::{BLOCK_SIZE, Change, Content, DiskId, Slot};
@@ -121,11 +121,13 @@ impl Session {
         if length < gateway.staging.bytes_min / 4 {
             return Piece { block, bytes, staged: None };
         }
+        // Before any wait for a turn, after which the bytes would have left the core's cache.
+        let summed = Summed::of(&self.rt, bytes.clone()).await;
         let permit = gateway.peers.egress().admit(&self.rt, Transfer::Staging, disk, bytes.len()).await;
         let Some(object) = self.change(|state| state.begin_staging(slot)) else {
             return Piece { block, bytes, staged: None };
         };
-        let staging = Staging::new(object, first, bytes.clone());
+        let staging = Staging::new(object, first, summed);
         let staged = Staged { session: self, staging };
         let is_stored = gateway.objects.stage(&staged.staging, permit).await;
         gateway.staged_bytes.update(|total| total + if is_stored { length } else { 0 });
