@@ -191,7 +191,7 @@ impl Batch<'_> {
     async fn move_together(&mut self, object: ObjectId, stretch: &[Entry], difference: &mut Difference) {
         self.shared.cleaning.spend(stretch.len() as u64);
         let pages: Vec<u64> = stretch.iter().map(|entry| entry.page).collect();
-        let contents = self.shared.data.read(&pages, Via::PageCache).await;
+        let contents = self.shared.data.read_in_background(&pages, Via::PageCache).await;
         for (entry, bytes) in stretch.iter().zip(&contents) {
             if entry.verified(object, bytes).is_none() {
                 return;

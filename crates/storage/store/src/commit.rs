@@ -2,7 +2,6 @@
 
 use futures::future::join;
 use kelpie_env::sabotage::StoreSync;
-use tokio::sync::MutexGuard;
 
 use crate::batch::Batch;
 use crate::breath::Breath;
@@ -66,17 +65,29 @@ impl Batch<'_> {
         outcome
     }
 
-    /// Like [`commit`](Self::commit) for new copies, with the blocks and the records on their way together. The
-    /// batch must begin with [`Record::Unverified`], and no other commit may follow until this has returned.
-    pub async fn commit_in_one_round(mut self, _appending: &MutexGuard<'_, ()>) -> Result<(), Full> {
+    /// Like [`commit`](Self::commit) for new copies, which a guest is waiting for. The batch must begin with
+    /// [`Record::Unverified`], so that a start doesn't take it to show that the writer's overwrites have ended.
+    pub async fn commit_after_blocks(mut self) -> Result<(), Full> {
+        let mut writes = std::mem::take(&mut self.writes);
+        writes.sort_unstable_by_key(|&(page, _)| page);
+        if let Err(full) = self.shared.data.write_for_guest(&writes, StoreSync::StagedPages.is_made()).await {
+            self.allocator.abandoned(&self.taken, Vec::new());
+            return Err(full);
+        }
+        self.commit_in_one_round().await
+    }
+
+    /// The same, with the blocks and the records on their way together. No other commit follows until both are durable.
+    pub async fn commit_in_one_round(mut self) -> Result<(), Full> {
         assert!(self.overwrites.is_empty() && self.freed.is_empty(), "new copies replace nothing");
         let (shared, shown) = (self.shared, self.records.len());
         self.writes.sort_unstable_by_key(|&(page, _)| page);
+        let _appending = shared.appending.lock().await;
         if let Err(full) = self.seal(&[]).await {
             self.allocator.abandoned(&self.taken, Vec::new());
             return Err(full);
         }
-        let pages = shared.data.write_durably(&self.writes, StoreSync::StagedPages.is_made());
+        let pages = shared.data.write_for_guest(&self.writes, StoreSync::StagedPages.is_made());
         let (written, ()) =
             join(pages, shared.log.append(&self.records, StoreSync::StagedCommit.is_made())).await;
         self.allocator.committed(&self.taken, &[]);
@@ -85,12 +96,14 @@ impl Batch<'_> {
             Ok(()) => show(shared, &self.records[..shown], &[]).await,
             Err(Full) => self.undo().await,
         }
+        // While the log is still held: the writer would otherwise restate its pages as spare.
+        drop(self);
         written
     }
 
     /// Cancels the commit just logged, because its blocks found the drive full. They can where a crash has kept
     /// a hole from the log. It fits in the room that is kept for removals.
-    async fn undo(self) {
+    async fn undo(&mut self) {
         let mut records = Vec::new();
         Record::Unverified.append_to(&mut records);
         for (object, _) in Record::all_of(&self.records).filter_map(|record| record.edits()) {
@@ -99,7 +112,7 @@ impl Batch<'_> {
         self.allocator.seal(&mut records, &[], &self.taken, &[]).await;
         self.shared.log.append(&records, true).await;
         self.allocator.committed(&[], &self.taken);
-        self.allocator.release(self.taken);
+        self.allocator.release(std::mem::take(&mut self.taken));
     }
 
     async fn seal(&mut self, punched: &[Run]) -> Result<(), Full> {

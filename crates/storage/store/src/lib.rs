@@ -35,6 +35,7 @@ mod options;
 mod overwrites;
 mod pages;
 mod place;
+mod precedence;
 mod promote;
 mod read;
 mod reconcile;

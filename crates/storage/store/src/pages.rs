@@ -6,27 +6,25 @@ use std::rc::Rc;
 
 use bytes::Bytes;
 use futures::future::join_all;
-use futures::{StreamExt, stream};
+use futures::{FutureExt, StreamExt, stream};
 use kelpie_env::sabotage::StoreSync;
-use kelpie_env::{File, FileError, Folder, Local, Rt, Witness};
+use kelpie_env::{File, FileError, Folder, Instant, Local, Rt, Witness};
 use kelpie_types::BLOCK_SIZE;
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
 use crate::breath::Breath;
+use crate::precedence::{Depth, Precedence, Waiter};
 
 pub const PAGE: u64 = BLOCK_SIZE as u64;
 /// Pages in a MiB.
 pub const MIB: u64 = (1 << 20) / PAGE;
 /// No page's number gets this far in decades of writing. A stored one that has is damage.
 pub const PAGES_MAX: u64 = 1 << 51;
-/// The largest single read or write. Longer ones would keep guests' reads waiting in the drive.
+/// The largest single read. Longer ones would keep guests' reads waiting in the drive.
 const TRANSFER_MAX: u64 = MIB;
 /// Reading this many unwanted pages costs less than a second operation.
 const GAP_MAX: u64 = 8;
-const IN_FLIGHT_MAX: usize = 32;
-/// The pages being written at once. A keeper's append waits in the drive behind all of them.
-const WRITING_MAX: usize = 2 * MIB as usize;
 
 /// Consecutive pages.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -124,6 +122,7 @@ pub struct Pages {
     pages_per_file: u64,
     files: RefCell<BTreeMap<u64, Rc<dyn File>>>,
     unsynced: RefCell<BTreeSet<u64>>,
+    pub precedence: Precedence,
 }
 
 impl Pages {
@@ -143,7 +142,8 @@ impl Pages {
         }
         // A process that was killed may have left writes that no fsync has covered.
         let unsynced = RefCell::new(files.keys().copied().collect());
-        Ok(Self { rt, folder, prefix, pages_per_file, files: RefCell::new(files), unsynced })
+        let (files, precedence) = (RefCell::new(files), Precedence::new(rt.clone()));
+        Ok(Self { rt, folder, prefix, pages_per_file, files, unsynced, precedence })
     }
 
     /// The given pages, in the given order, in few reads. One that is missing or unreadable comes back
@@ -153,7 +153,20 @@ impl Pages {
         pages.iter().map(|&page| fetched.starting_at(page, 1).expect("it was asked for")).collect()
     }
 
-    /// The same, in the buffers that they were read into.
+    /// The same for work that no guest waits for.
+    pub async fn read_in_background(&self, pages: &[u64], via: Via) -> Vec<Bytes> {
+        let (began, mut rest, mut contents) = (self.rt.now(), pages, Vec::with_capacity(pages.len()));
+        while !rest.is_empty() {
+            let depth = self.precedence.depth(Waiter::Background, began);
+            let runs = rest.chunk_by(|one, next| one + 1 == *next).take(depth.operations);
+            let count = runs.map(<[u64]>::len).sum::<usize>().min(depth.pages);
+            let some = rest.split_off(..count).expect("they were counted from it");
+            contents.extend(self.read(some, via).await);
+        }
+        contents
+    }
+
+    /// As [`read`](Self::read), in the buffers that they were read into.
     pub async fn fetch(&self, pages: &[u64], via: Via) -> Fetched {
         match *pages {
             [] => Fetched::default(),
@@ -183,7 +196,7 @@ impl Pages {
             }
         }
         let reads = stream::iter(runs).map(async |run| (run, self.read_run(run, via).await));
-        Fetched(reads.buffered(IN_FLIGHT_MAX).collect().await)
+        Fetched(reads.buffered(Depth::FULL.operations).collect().await)
     }
 
     /// What a page really holds, for one that [`read`](Self::read) got nothing good from.
@@ -209,7 +222,7 @@ impl Pages {
         let length = (run.length * PAGE) as usize;
         let file = self.files.borrow().get(&(run.start / self.pages_per_file)).cloned();
         let Some(file) = file else { return vec![0; length].into() };
-        match via.read(&*file, self.offset(run.start), length).await {
+        match self.timed(via.read(&*file, self.offset(run.start), length)).await {
             Ok(bytes) => return bytes,
             Err(error) => tracing::warn!(%error, file = self.prefix, page = run.start, "a read failed"),
         }
@@ -226,15 +239,24 @@ impl Pages {
     /// Writes pages, joining neighbours in the list that are neighbours on the drive.
     pub async fn write(&self, pages: &[(u64, Bytes)]) -> Result<(), Full> {
         self.unsynced.borrow_mut().extend(self.files_of(pages));
-        self.transfer(pages, false).await
+        self.transfer(pages, false, Waiter::Background).await
     }
 
     /// Writes pages and makes them durable, whatever else is being written or synced.
     ///
     /// So are those that it did write, if it fails: they read well, so nothing will write them again.
     pub async fn write_durably(&self, pages: &[(u64, Bytes)], sync: bool) -> Result<(), Full> {
-        let is_one_operation = self.pieces(pages).nth(1).is_none();
-        let outcome = self.transfer(pages, is_one_operation && sync).await;
+        self.write_and_sync(pages, sync, Waiter::Background).await
+    }
+
+    /// The same, for pages that a guest is waiting for.
+    pub async fn write_for_guest(&self, pages: &[(u64, Bytes)], sync: bool) -> Result<(), Full> {
+        self.write_and_sync(pages, sync, Waiter::Guest).await
+    }
+
+    async fn write_and_sync(&self, pages: &[(u64, Bytes)], sync: bool, waiter: Waiter) -> Result<(), Full> {
+        let is_one_operation = self.first_piece(pages, self.precedence.depth(waiter, self.rt.now())) == pages.len();
+        let outcome = self.transfer(pages, is_one_operation && sync, waiter).await;
         if sync && (!is_one_operation || outcome.is_err()) {
             self.sync_files(self.files_of(pages)).await;
         }
@@ -242,22 +264,24 @@ impl Pages {
     }
 
     fn files_of(&self, pages: &[(u64, Bytes)]) -> BTreeSet<u64> {
-        let mut numbers = BTreeSet::new();
-        numbers.extend(self.pieces(pages).map(|piece| piece[0].0 / self.pages_per_file));
-        numbers
+        let by_file = pages.chunk_by(|a, b| a.0 / self.pages_per_file == b.0 / self.pages_per_file);
+        by_file.map(|same_file| same_file[0].0 / self.pages_per_file).collect()
     }
 
-    /// What goes into each operation.
-    fn pieces<'a>(&self, pages: &'a [(u64, Bytes)]) -> impl Iterator<Item = &'a [(u64, Bytes)]> {
-        let runs = pages.chunk_by(|a, b| a.0 + 1 == b.0 && b.0 % self.pages_per_file != 0);
-        runs.flat_map(|run| run.chunks(TRANSFER_MAX as usize))
+    /// How many of them go into the next operation.
+    fn first_piece(&self, pages: &[(u64, Bytes)], depth: Depth) -> usize {
+        let pages = &pages[..pages.len().min(depth.pages_per_operation)];
+        pages.chunk_by(|a, b| a.0 + 1 == b.0 && b.0 % self.pages_per_file != 0).next().map_or(0, <[_]>::len)
     }
 
-    async fn transfer(&self, pages: &[(u64, Bytes)], synced: bool) -> Result<(), Full> {
+    /// If it is `synced`, so is each of its operations.
+    async fn transfer(&self, mut pages: &[(u64, Bytes)], synced: bool, waiter: Waiter) -> Result<(), Full> {
         let (mut in_flight, mut outcome, mut breath) = (VecDeque::new(), Ok(()), Breath::default());
-        let mut writing = 0;
-        for piece in self.pieces(pages) {
-            while (in_flight.len() == IN_FLIGHT_MAX || writing + piece.len() > WRITING_MAX)
+        let (mut writing, began) = (0, self.rt.now());
+        while !pages.is_empty() {
+            let depth = self.precedence.depth(waiter, began);
+            let piece = pages.split_off(..self.first_piece(pages, depth)).expect("it is a part of them");
+            while (in_flight.len() >= depth.operations || writing + piece.len() > depth.pages)
                 && let Some((oldest, length)) = in_flight.pop_front()
             {
                 writing -= length;
@@ -270,7 +294,7 @@ impl Pages {
                     let offset = self.offset(piece[0].0);
                     let write =
                         if synced { file.write_synced(offset, parts) } else { file.write(offset, parts) };
-                    in_flight.push_back((write, piece.len()));
+                    in_flight.push_back((self.timed(write), piece.len()));
                 }
                 Err(full) => outcome = Err(full),
             }
@@ -281,6 +305,17 @@ impl Pages {
             outcome = outcome.and(self.check(write.await).await);
         }
         outcome
+    }
+
+    /// When a read or write last ended that had taken far too long.
+    pub fn last_stall(&self) -> Option<Instant> {
+        self.precedence.last_stall()
+    }
+
+    /// For an operation that has just been begun.
+    fn timed<T>(&self, operation: Local<'static, T>) -> impl Future<Output = T> {
+        let began = self.rt.now();
+        operation.inspect(move |_| self.precedence.note_operation(began))
     }
 
     pub async fn sync(&self) {

@@ -126,7 +126,7 @@ impl Batch<'_> {
         let pages: Vec<u64> = displacing.iter().map(|(_, old)| old.page).collect();
         let (mut moved, mut contents) = (Vec::new(), Vec::new());
         for ((edit, old), bytes) in
-            displacing.into_iter().zip(self.shared.data.read(&pages, Via::PageCache).await)
+            displacing.into_iter().zip(self.shared.data.read_in_background(&pages, Via::PageCache).await)
         {
             if old.verified(placing.plans[edit.0].info.object, &bytes).is_some() {
                 self.overwrite(edit, old.page, placing);

@@ -153,7 +153,7 @@ impl Batch<'_> {
             self.breath.spend(500 + 20 * count as usize).await;
         }
         let pages: Vec<u64> = chosen.iter().map(|(.., entry)| entry.page).collect();
-        let mut contents = self.shared.data.read(&pages, Via::PageCache).await.into_iter();
+        let mut contents = self.shared.data.read_in_background(&pages, Via::PageCache).await.into_iter();
         for of_source in chosen.chunk_by_mut(|a, b| a.0 == b.0) {
             let (source, read) = (of_source[0].0, Vec::from_iter(contents.by_ref().take(of_source.len())));
             self.breath.spend(400 * read.len()).await;

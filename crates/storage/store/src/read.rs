@@ -49,6 +49,7 @@ impl Store {
             count => Some(self.shared.long_reads.acquire_many(count as u32).await),
         };
         self.shared.last_read.set(self.shared.rt.now());
+        self.shared.data.precedence.note_guest();
         let (first, last) =
             (blocks.iter().next().unwrap_or(0), blocks.runs().last().map_or(0, |run| run.end));
         let wanted = map::overlapping(first..last);

@@ -1,16 +1,20 @@
-//! Storing new staged objects. A guest waits for each, so they don't queue behind the writer's batches, and
-//! their blocks and records go to the drive together.
+//! Storing new staged objects. A guest waits for each, so they don't queue behind the writer's batches.
 //!
-//! A crash can therefore leave a commit whose blocks never arrived. No commit follows one of these until its
-//! blocks are durable, so only the log's last is in doubt, and the next start reads its blocks to decide.
+//! A short one's blocks and records go to the drive together. A crash can therefore leave a commit whose blocks never
+//! arrived. No commit follows one of these until its blocks are durable, so only the log's last is in doubt, and the
+//! next start reads its blocks to decide.
+//!
+//! Long ones would keep the log for milliseconds that way, while the thread had nothing to do. So several of their
+//! batches are under way at once, and each takes the log only when its blocks are durable.
 
 use std::cell::{Cell, RefCell};
 use std::collections::VecDeque;
 use std::rc::Rc;
-use std::time::Duration;
 
 use bytes::Bytes;
+use futures::future::join_all;
 use kelpie_env::{FileError, Instant, Signal, Witness, yield_now};
+use kelpie_types::{DiskId, Map, ObjectId, Set};
 
 use crate::batch::Batch;
 use crate::jobs::{BATCH_BYTES_MAX, BATCH_JOBS_MAX, Jobs};
@@ -21,92 +25,156 @@ use crate::shared::{Job, Merge, Shared};
 use crate::space::Allocator;
 use crate::{entry, root};
 
-/// A database's commit is no longer than this. Such merges have batches of their own, between those of longer ones.
+/// A database's commit is no longer than this. Such merges have batches of their own.
 const SHORT_BYTES_MAX: usize = 160 << 10;
-/// A batch of long merges takes no more than this, for so long after a short one has come.
-const BYTES_BESIDE_SHORT: usize = 1 << 20;
-const SHORT_MEMORY: Duration = Duration::from_secs(1);
+/// One can be planned, and one logged, while the drive has the third.
+const LONG_BATCHES_MAX: usize = 3;
+/// A batch of long merges takes no more once it has this much. The others wait behind all of it in the drive.
+const LONG_BATCH_BYTES: usize = 1 << 20;
 
 #[derive(Default)]
 pub struct Staging {
-    queues: RefCell<Queues>,
+    short: RefCell<VecDeque<Merge>>,
+    long: RefCell<LongQueue>,
     arrived: Signal,
-    /// When the present batch began, if there is one.
-    pub busy_since: Cell<Option<Instant>>,
+    /// The copies that the batches under way are making. Nothing else may change them meanwhile.
+    making: RefCell<Set<ObjectId>>,
+    batch_ended: Signal,
+    /// When each task began its present batch. The first takes the short merges.
+    busy_since: [Cell<Option<Instant>>; 1 + LONG_BATCHES_MAX],
 }
 
+/// Every other turn goes to the disk with least waiting, which is likely to be done soonest, and the rest to the oldest.
 #[derive(Default)]
-struct Queues {
-    short: VecDeque<Merge>,
-    long: VecDeque<Merge>,
-    was_short: bool,
-    expects_short_until: Instant,
+struct LongQueue {
+    merges: VecDeque<(DiskId, Merge)>,
+    bytes_by_disk: Map<DiskId, usize>,
+    was_oldest: bool,
 }
 
-impl Queues {
-    /// The queue that the next batch is from, and how many bytes that may have.
-    fn next(&mut self, now: Instant) -> (&mut VecDeque<Merge>, usize) {
-        self.was_short = self.long.is_empty() || !(self.was_short || self.short.is_empty());
-        if self.was_short {
-            self.expects_short_until = now + SHORT_MEMORY;
-            return (&mut self.short, BATCH_BYTES_MAX);
-        }
-        (&mut self.long, if now < self.expects_short_until { BYTES_BESIDE_SHORT } else { BATCH_BYTES_MAX })
+impl LongQueue {
+    fn push(&mut self, merge: Merge) {
+        let disk = merge.changes[0].object.disk;
+        *self.bytes_by_disk.entry(disk).or_default() += merge.weight();
+        self.merges.push_back((disk, merge));
+    }
+
+    fn next_disk(&mut self) -> Option<DiskId> {
+        self.was_oldest = !self.was_oldest;
+        let mut disks = self.merges.iter().map(|&(disk, _)| disk);
+        if self.was_oldest { disks.next() } else { disks.min_by_key(|disk| self.bytes_by_disk[disk]) }
+    }
+
+    /// The oldest of that disk's, or else of any.
+    fn pop(&mut self, preferred: DiskId) -> Option<Merge> {
+        let at = self.merges.iter().position(|&(disk, _)| disk == preferred).unwrap_or(0);
+        let (disk, merge) = self.merges.remove(at)?;
+        let left = self.bytes_by_disk.remove(&disk).expect("each merge is counted") - merge.weight();
+        self.bytes_by_disk.extend((left > 0).then_some((disk, left)));
+        Some(merge)
     }
 }
 
 impl Staging {
     pub fn push(&self, merge: Merge) {
-        let queues = &mut *self.queues.borrow_mut();
-        if merge.weight() <= SHORT_BYTES_MAX { &mut queues.short } else { &mut queues.long }.push_back(merge);
+        match merge.weight() {
+            ..=SHORT_BYTES_MAX => self.short.borrow_mut().push_back(merge),
+            _ => self.long.borrow_mut().push(merge),
+        }
         self.arrived.notify();
     }
 
-    fn has_work(&self) -> bool {
-        let queues = self.queues.borrow();
-        !queues.short.is_empty() || !queues.long.is_empty()
+    /// When the oldest batch under way began.
+    pub fn busy_since(&self) -> Option<Instant> {
+        self.busy_since.iter().filter_map(Cell::get).min()
+    }
+
+    /// Whether long writes are waiting, or under way.
+    pub fn has_long_writes(&self) -> bool {
+        self.has_work(true) || self.busy_since[1..].iter().any(|since| since.get().is_some())
+    }
+
+    fn has_work(&self, is_long: bool) -> bool {
+        if is_long { !self.long.borrow().merges.is_empty() } else { !self.short.borrow().is_empty() }
+    }
+}
+
+impl Shared {
+    /// Waits until no copy that is being staged has been removed, or has a job waiting. That is seldom any wait.
+    pub async fn until_clear_of_staging(&self) {
+        let is_clear = || {
+            let (making, index) = (self.staging.making.borrow(), self.index.borrow());
+            let clashes = |job: &Job| match job {
+                Job::Merge(merge) => merge.objects().any(|object| making.contains(&object)),
+                Job::Amend(amend) => making.contains(&amend.watch.object),
+            };
+            let is_removed = |object| index.doomed.contains(object);
+            making.is_empty() || !(making.iter().any(is_removed) || self.jobs.borrow().iter().any(clashes))
+        };
+        self.staging.batch_ended.until(|| is_clear().then_some(())).await
     }
 }
 
 pub async fn run(shared: Rc<Shared>, allocator: Rc<Allocator>) {
-    let staging = &shared.staging;
+    join_all((0..=LONG_BATCHES_MAX).map(|task| make_batches(&shared, &allocator, task))).await;
+}
+
+async fn make_batches(shared: &Shared, allocator: &Allocator, task: usize) {
+    let (staging, is_long) = (&shared.staging, task > 0);
     loop {
-        staging.arrived.until(|| staging.has_work().then_some(())).await;
+        staging.arrived.until(|| staging.has_work(is_long).then_some(())).await;
         if shared.is_closed.get() {
             return;
         }
-        staging.busy_since.set(Some(shared.rt.now()));
-        commit(&shared, &allocator).await;
-        staging.busy_since.set(None);
-        // The writer tidies up after this task too.
+        staging.busy_since[task].set(Some(shared.rt.now()));
+        let merges = gather(shared, is_long);
+        let objects = Vec::from_iter(merges.iter().flat_map(Merge::objects));
+        staging.making.borrow_mut().extend(&objects);
+        commit(shared, allocator, merges, is_long).await;
+        objects.iter().for_each(|object| _ = staging.making.borrow_mut().remove(object));
+        staging.busy_since[task].set(None);
+        staging.batch_ended.notify();
+        // The writer tidies up after these tasks too.
         shared.work.notify();
         yield_now().await;
     }
 }
 
-async fn commit(shared: &Shared, allocator: &Allocator) {
-    let appending = shared.appending.lock().await;
+async fn commit(shared: &Shared, allocator: &Allocator, merges: Vec<Merge>, is_long: bool) {
     let log_has_room = shared.log.top_up().await;
     let mut batch = Batch::new(shared, allocator);
-    let mut jobs = Jobs { merges: batch.admit(gather(shared), log_has_room).await, ..Jobs::default() };
+    let mut jobs = Jobs { merges: batch.admit(merges, log_has_room).await, ..Jobs::default() };
     Record::Unverified.append_to(&mut batch.records);
     let before_jobs = batch.records.len();
     batch.merge(&mut jobs.merges, Sources::default()).await;
-    let is_needed = batch.records.len() > before_jobs;
-    let outcome = if is_needed { batch.commit_in_one_round(&appending).await } else { Ok(()) };
+    let outcome = match batch.records.len() > before_jobs {
+        true if is_long => batch.commit_after_blocks().await,
+        true => batch.commit_in_one_round().await,
+        false => Ok(()),
+    };
     shared.note_commit();
     jobs.answer(Vec::new(), outcome);
 }
 
 /// Takes the merges that make new copies. The others may clash with the writer's work, so they join it.
-fn gather(shared: &Shared) -> Vec<Merge> {
-    let (mut queues, mut merges, mut bytes) = (shared.staging.queues.borrow_mut(), Vec::new(), 0);
-    let (queue, bytes_max) = queues.next(shared.rt.now());
-    let (index, claimed) = (shared.index.borrow(), shared.claimed.borrow());
+fn gather(shared: &Shared, is_long: bool) -> Vec<Merge> {
+    let Staging { short, long, making, .. } = &shared.staging;
+    let (index, claimed, making) = (shared.index.borrow(), shared.claimed.borrow(), making.borrow());
     let is_new = |object| {
-        index.table.get(object).is_none() && !index.doomed.contains(&object) && !claimed.contains(&object)
+        let is_in_use = claimed.contains(&object) || making.contains(&object);
+        index.table.get(object).is_none() && !index.doomed.contains(&object) && !is_in_use
     };
-    while let Some(merge) = queue.pop_front_if(|_| bytes < bytes_max && merges.len() < BATCH_JOBS_MAX) {
+    let long_disk = is_long.then(|| long.borrow_mut().next_disk()).flatten();
+    let next = || match long_disk {
+        Some(disk) => long.borrow_mut().pop(disk),
+        None => short.borrow_mut().pop_front(),
+    };
+    let bytes_max = if is_long { LONG_BATCH_BYTES } else { BATCH_BYTES_MAX };
+    let (mut merges, mut bytes) = (Vec::new(), 0);
+    while bytes < bytes_max
+        && merges.len() < BATCH_JOBS_MAX
+        && let Some(merge) = next()
+    {
         if merge.objects().all(is_new) {
             bytes += merge.weight();
             merges.push(merge);

@@ -3,7 +3,7 @@
 use std::rc::Rc;
 use std::time::Duration;
 
-use kelpie_env::{FileError, Folder, Rt, Task};
+use kelpie_env::{FileError, Folder, Instant, Rt, Task};
 use kelpie_types::{
     BLOCKS_PER_OBJECT, Block, Change, ClusterId, Content, Coverage, ObjectId, Partition, Pin, Position,
     Provenance,
@@ -70,7 +70,7 @@ impl Store {
     pub async fn close(&self) {
         let shared = &self.shared;
         shared.is_closed.set(true);
-        while shared.busy_since.get().or(shared.staging.busy_since.get()).is_some() {
+        while shared.busy_since.get().or(shared.staging.busy_since()).is_some() {
             shared.rt.sleep(CLOSE_POLL).await;
         }
         background::finish(shared).await;
@@ -284,8 +284,18 @@ impl Store {
 
     /// For how long the present batch of changes has been waiting for the drive.
     pub fn stall(&self) -> Duration {
-        let busy_since = [self.shared.busy_since.get(), self.shared.staging.busy_since.get()];
+        let busy_since = [self.shared.busy_since.get(), self.shared.staging.busy_since()];
         busy_since.into_iter().flatten().min().map_or(Duration::ZERO, |since| self.shared.rt.now() - since)
+    }
+
+    /// When the drive last kept a single read or write waiting, as one with nothing to spare does.
+    pub fn last_stall(&self) -> Option<Instant> {
+        self.shared.data.last_stall().max(self.shared.log.last_stall())
+    }
+
+    /// Whether a guest is waiting for long staged writes.
+    pub fn is_in_surge(&self) -> bool {
+        self.shared.staging.has_long_writes()
     }
 
     pub fn usage(&self) -> Usage {

@@ -103,7 +103,7 @@ impl Writer {
     fn doomed(&self, in_the_way: &mut Vec<ObjectId>) -> Vec<ObjectId> {
         let mut index = self.shared.index.borrow_mut();
         let mut doomed: Vec<_> = index.doomed.iter().copied().take(BURIALS_MAX).collect();
-        // No commit is under way now, so those without a row were removed before they were ever made.
+        // No commit that has them is under way now, so those without a row were removed before they were ever made.
         for &object in doomed.iter().chain(&*in_the_way) {
             if index.table.get(object).is_none() {
                 index.doomed.remove(&object);
@@ -122,13 +122,12 @@ impl Writer {
     /// Makes one batch of chores and jobs, and answers the jobs.
     async fn commit(&mut self) {
         let (shared, allocator) = (self.shared.clone(), self.allocator.clone());
-        // With this held, no staged write is under way, and later ones will see what the jobs have claimed.
-        let appending = shared.appending.lock().await;
+        // Later staged writes will see what the jobs have claimed.
+        shared.until_clear_of_staging().await;
         let mut jobs = Jobs::gather(&shared);
         let mut in_the_way = std::mem::take(&mut jobs.in_the_way);
         let mut doomed = self.doomed(&mut in_the_way);
         let log_has_room = shared.log.top_up().await;
-        drop(appending);
         // Nobody waits for these as a guest does for a staged write, so they mustn't use up what was taken for those.
         allocator.grow_ahead(jobs.merges.iter().map(|merge| merge.weight() as u64 / PAGE).sum()).await.ok();
         let mut batch = Batch::new(&shared, &allocator);

@@ -16,7 +16,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::future::join;
 use kelpie_env::sabotage::StoreSync;
-use kelpie_env::{FileError, Folder, Rt, Witness};
+use kelpie_env::{FileError, Folder, Instant, Rt, Witness};
 use kelpie_types::{ClusterId, Provenance};
 use page::PAYLOAD;
 use page::Page;
@@ -151,6 +151,10 @@ impl Log {
             Err(FileError::Full) => Err(Full),
             Err(error) => self.rt.halt(&format!("a write of the store's head failed: {error}")).await,
         }
+    }
+
+    pub fn last_stall(&self) -> Option<Instant> {
+        self.mirrors[0].last_stall()
     }
 
     /// The pages in use.

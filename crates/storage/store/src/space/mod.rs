@@ -10,7 +10,7 @@
 mod shed;
 
 use std::cell::RefCell;
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::rc::Rc;
 use std::time::Duration;
 
@@ -40,7 +40,7 @@ const UNLOGGED_HOLES_MAX: usize = 4096;
 /// By then the drive's figure for its free space takes in all that we have done.
 const DRIVE_FIGURE_AGE_MAX: Duration = Duration::from_secs(2);
 
-/// Shared by the writer and the staging task.
+/// Shared by the writer and the staging tasks.
 pub struct Allocator {
     shared: Rc<Shared>,
     state: RefCell<State>,
@@ -54,6 +54,9 @@ struct State {
     frontier: u64,
     /// Pages that the batches in hand may still take.
     promised: u64,
+    /// Those that they have taken, by their promises' numbers. The log still has them as spare.
+    in_hand: BTreeMap<u64, Vec<Run>>,
+    promises_made: u64,
     /// Freed pages, oldest first, waiting for the reads that may be looking at them.
     limbo: VecDeque<(Reading, Vec<Run>)>,
     /// The log has heard of the pages before this one, and not of these holes.
@@ -81,12 +84,20 @@ pub enum Order {
 /// Spare pages that only its holder may take.
 pub struct Promise<'a> {
     allocator: &'a Allocator,
+    number: u64,
     pages: u64,
 }
 
 impl<'a> Promise<'a> {
     pub fn none(allocator: &'a Allocator) -> Self {
-        Self { allocator, pages: 0 }
+        Self::of(0, allocator)
+    }
+
+    fn of(pages: u64, allocator: &'a Allocator) -> Self {
+        let mut state = allocator.state.borrow_mut();
+        state.promised += pages;
+        state.promises_made += 1;
+        Self { allocator, number: state.promises_made, pages }
     }
 
     pub fn add(&mut self, mut more: Self) {
@@ -107,6 +118,7 @@ impl<'a> Promise<'a> {
         };
         let run = run.expect("promised pages are spare");
         state.promised -= run.length;
+        run.append_to(state.in_hand.entry(self.number).or_default());
         self.pages -= run.length;
         run
     }
@@ -114,7 +126,9 @@ impl<'a> Promise<'a> {
 
 impl Drop for Promise<'_> {
     fn drop(&mut self) {
-        self.allocator.state.borrow_mut().promised -= self.pages;
+        let mut state = self.allocator.state.borrow_mut();
+        state.promised -= self.pages;
+        state.in_hand.remove(&self.number);
     }
 }
 
@@ -190,8 +204,7 @@ impl Allocator {
                 return None;
             }
         }
-        self.state.borrow_mut().promised += pages;
-        Some(Promise { allocator: self, pages })
+        Some(Promise::of(pages, self))
     }
 
     /// Grows the file until a surge of staged writes would find long runs, even after `pages` have gone to others.
@@ -204,10 +217,12 @@ impl Allocator {
         let surge = (self.state.borrow().demand / 16).min(SURGE_MAX);
         let has_room = || self.shared.gauge.room(Space::Normal) > ROOM_FACTOR * (surge + pages);
         let is_due = || surge >= MIB && self.ample_growth(surge + pages, 0) > 0 && has_room();
+        // Each step waits for the writes in the drive, and holds up the next, so a busy store takes few.
+        let step = (surge / 4).max(MIB) / MIB * MIB;
         // What is still lacking after these is left for the next call.
-        for _ in (0..=pages / MIB).take_while(|_| is_due()) {
+        for _ in (0..=pages / step).take_while(|_| is_due()) {
             let _growing = self.growing.lock().await;
-            let step = MIB - self.state.borrow().frontier % MIB;
+            let step = step - self.state.borrow().frontier % MIB;
             self.grow(step).await.then_some(()).ok_or(Full)?;
             self.shared.work.notify();
         }
@@ -252,12 +267,12 @@ impl Allocator {
     }
 
     /// Logs the spare pages of some regions, so that the log before this commit isn't needed to find them, and
-    /// gives the region to go on from. No other batch may take pages from now until this one is logged.
+    /// gives the region to go on from. No other batch may be logged before this one.
     pub fn restate(&self, from: u64, commit: &mut Vec<u8>) -> Option<u64> {
         let state = self.state.borrow();
-        // These may come to lie in a region that has had its turn.
-        Record::Spare(state.limbo.iter().flat_map(|(_, runs)| runs.iter().copied()).collect())
-            .append_to(commit);
+        // These may come to lie in a region that has had its turn. A batch that keeps its pages logs that later.
+        let unsettled = state.limbo.iter().map(|(_, runs)| runs).chain(state.in_hand.values());
+        Record::Spare(unsettled.flatten().copied().collect()).append_to(commit);
         state.spare.restate(from, REGIONS_PER_COMMIT, commit)
     }
 

@@ -170,3 +170,55 @@ fn staged_writes_wait_for_none_of_the_upkeep_of_the_files() {
         assert!(took < latency * 9 / 2, "write {number} took {took:?}");
     }
 }
+
+#[test]
+fn long_staged_writes_share_their_waits_for_the_drive() {
+    let (rig, latency) = (Rig::new(0), Duration::from_millis(10));
+    rig.merge(stage(100, 1024)).unwrap();
+    rig.store.remove(staged(100));
+    rig.world.run_for(Duration::from_millis(100));
+    rig.drive.set_latency(latency..=latency);
+    let time_of = |numbers: std::ops::Range<u64>| {
+        let began = rig.world.rt().now();
+        let merges = numbers.map(|number| rig.store.merge(vec![stage(number, 256)], Space::Normal));
+        assert!(rig.run(join_all(merges)).iter().all(Result::is_ok));
+        rig.world.rt().now() - began
+    };
+    let (one, three) = (time_of(0..1), time_of(1..4));
+    assert!(three < one * 5 / 2, "one took {one:?}, and three {three:?}");
+}
+
+/// Some are sent twice and some removed on their way, while short ones make the store restate its log again and again.
+#[test]
+fn long_staged_writes_that_overlap_are_whole_or_absent_and_leak_no_page() {
+    for seed in 0..40 {
+        let (mut rig, kept) = (Rig::new(seed), Rc::new(RefCell::new(Vec::new())));
+        let blocks = |number: u64| if number % 4 == 3 { 2 } else { 48 };
+        for worker in 0..8 {
+            let (store, kept, rt) = (rig.store.clone(), kept.clone(), rig.process.rt());
+            rig.process.rt().spawn(async move {
+                for number in (worker % 4..).step_by(4) {
+                    let is_removed = number % 32 >= 4;
+                    let removal = async {
+                        rt.sleep(rt.jitter(Duration::from_micros(500))).await;
+                        if is_removed {
+                            store.remove(staged(number));
+                        }
+                    };
+                    let merge = store.merge(vec![stage(number, blocks(number))], Space::Normal);
+                    let (outcome, ()) = futures::join!(merge, removal);
+                    assert!(outcome.is_ok() || (is_removed && outcome == Err(WriteError::Interrupted)));
+                    kept.borrow_mut().extend((!is_removed).then_some(number));
+                }
+            });
+        }
+        rig.world.run_for(Duration::from_micros(rig.world.random().below(300_000)));
+        rig.power_cycle();
+        kept.borrow().iter().for_each(|&number| assert!(rig.store.info(staged(number)).is_some()));
+        for copy in rig.store.scan(staged(0), usize::MAX) {
+            let number = copy.object.birth.0 - Position::FIRST_STAGED.0;
+            assert!(rig.blocks(copy.object) == stage(number, blocks(number)).blocks, "seed {seed}, write {number}");
+        }
+        rig.assert_empties();
+    }
+}
