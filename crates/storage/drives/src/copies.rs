@@ -336,6 +336,15 @@ impl Drives {
         self.serving.borrow().iter().map(|volume| volume.store.stall()).max().unwrap_or_default()
     }
 
+    /// The latest of any serving drive.
+    pub fn last_stall(&self) -> Option<kelpie_env::Instant> {
+        self.serving.borrow().iter().filter_map(|volume| volume.store.last_stall()).max()
+    }
+
+    pub fn is_in_surge(&self) -> bool {
+        self.serving.borrow().iter().any(|volume| volume.store.is_in_surge())
+    }
+
     /// See [`kelpie_env::Folder::oldest_operation`]. Only drives that are in service count.
     pub fn oldest_operation(&self) -> Duration {
         let oldest = |volume: &Rc<Volume>| kelpie_env::Folder::oldest_operation(&*volume.folder);

@@ -255,7 +255,8 @@ impl Pages {
     }
 
     async fn write_and_sync(&self, pages: &[(u64, Bytes)], sync: bool, waiter: Waiter) -> Result<(), Full> {
-        let is_one_operation = self.first_piece(pages, self.precedence.depth(waiter, self.rt.now())) == pages.len();
+        let is_one_operation =
+            self.first_piece(pages, self.precedence.depth(waiter, self.rt.now())) == pages.len();
         let outcome = self.transfer(pages, is_one_operation && sync, waiter).await;
         if sync && (!is_one_operation || outcome.is_err()) {
             self.sync_files(self.files_of(pages)).await;

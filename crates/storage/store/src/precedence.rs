@@ -28,7 +28,8 @@ pub struct Depth {
 
 impl Depth {
     /// A keeper's append on the same drive waits behind all of it.
-    pub const FULL: Self = Self { operations: 32, pages: 2 * MIB as usize, pages_per_operation: MIB as usize };
+    pub const FULL: Self =
+        Self { operations: 32, pages: 2 * MIB as usize, pages_per_operation: MIB as usize };
     const BESIDE_GUESTS: Self = Self { operations: 8, pages: 64, pages_per_operation: 64 };
 }
 

@@ -4,6 +4,7 @@ use std::cell::{Cell, RefCell};
 use std::rc::Rc;
 use std::time::Duration;
 
+use kelpie_drives::Drives;
 use kelpie_env::{Instant, Pacer, Rt, Signal, race};
 use kelpie_store::WriteError;
 use kelpie_types::{Coverage, NodeId, ObjectId, Partition, Position, Set};
@@ -14,12 +15,12 @@ use super::ceiling::Ceiling;
 use super::filling::Filling;
 use super::gauge::Gauge;
 use super::headroom::Headroom;
-use super::pace::{BURST, Pace, RATE_UNMEASURED, SHARE, data_bytes};
+use super::pace::{BURST, Pace, SHARE, data_bytes};
 use crate::Holder;
 use crate::messages::{Compare, Compared, Comparison, Condition, Export, Fetch, Match, Offer};
 
 const FETCHES_AT_ONCE: u64 = 8;
-const QUICK_FILL_RATE: u64 = 200 << 20;
+const QUICK_RATE: u64 = 200 << 20;
 /// A node starts with one fetch at a time, and adds another after this many chunks. Fetches that all began
 /// at once would go unpaced, and would time only each other.
 const CHUNKS_PER_STEP: u64 = 6;
@@ -39,8 +40,8 @@ pub(crate) struct Intake {
     /// A guest that is waiting doesn't queue behind paced fetches.
     urgent_turns: Semaphore,
     sick_source_turns: Semaphore,
-    /// As many again for a node that fills quickly, whose limit would otherwise be the round trips.
-    fill_permits: Semaphore,
+    /// As many again for a node that may fetch quickly, whose limit would otherwise be the round trips.
+    quick_turns: Semaphore,
     inflow: Pacer,
     gauge: RefCell<Gauge>,
     ceiling: RefCell<Ceiling>,
@@ -70,7 +71,7 @@ impl Intake {
             turns: Semaphore::new(1),
             urgent_turns: Semaphore::new(FETCHES_AT_ONCE as usize),
             sick_source_turns: Semaphore::new(1),
-            fill_permits: Semaphore::new(FETCHES_AT_ONCE as usize),
+            quick_turns: Semaphore::new(FETCHES_AT_ONCE as usize),
             inflow: Pacer::new(rt.clone(), BURST),
             gauge: RefCell::default(),
             ceiling: RefCell::default(),
@@ -103,10 +104,10 @@ impl Intake {
         self.gauge.borrow().speed().into_iter().chain(ceiling).min()
     }
 
-    /// The same, or what this node's drive has room for. Sources aren't told of that, or one slow drive would use up
-    /// the rate that all their targets share.
-    fn own_speed(&self) -> u64 {
-        self.speed().unwrap_or(RATE_UNMEASURED * SHARE).min(self.headroom.borrow().rate() * SHARE)
+    /// Sources aren't told what this node's drive has room for, or one slow drive would use up the rate that all their
+    /// targets share.
+    fn headroom(&self) -> u64 {
+        self.headroom.borrow().rate()
     }
 
     pub(super) fn count(&self, bytes: u64) {
@@ -125,10 +126,14 @@ impl Intake {
         }
     }
 
-    async fn time_storing(&self, storing: impl Future<Output = Result<(), WriteError>>) -> Option<()> {
+    async fn time_storing(
+        &self,
+        drives: &Drives,
+        storing: impl Future<Output = Result<(), WriteError>>,
+    ) -> Option<()> {
         let began = self.rt.now();
         let result = storing.await;
-        self.headroom.borrow_mut().record(began, self.rt.now());
+        self.headroom.borrow_mut().record(began, self.rt.now(), drives.last_stall());
         self.filling.record_storing(self.rt.now() - began);
         if result == Err(WriteError::Full) {
             self.full_until.set(self.rt.now() + FULL_FOR);
@@ -241,8 +246,10 @@ impl Holder {
             Match::Absent | Match::Behind | Match::Damaged | Match::BeyondRepair => {}
         }
         let turns = if fetch.urgent { &self.intake.urgent_turns } else { &self.intake.turns };
-        match self.fill_rate().is_some_and(|rate| rate >= QUICK_FILL_RATE) {
-            true => (claim, race(turns.acquire(), self.intake.fill_permits.acquire()).await.ok()),
+        let is_warm = self.intake.chunks.get() >= FETCHES_AT_ONCE * CHUNKS_PER_STEP;
+        let pace = self.pace_of_fetch(self.intake.speed(), self.intake.headroom(), self.fill_rate());
+        match is_warm && pace.rate >= QUICK_RATE {
+            true => (claim, race(turns.acquire(), self.intake.quick_turns.acquire()).await.ok()),
             false => (claim, turns.acquire().await.ok()),
         }
     }
@@ -274,14 +281,17 @@ impl Holder {
         let transfer = self.store.transfer(object);
         let except = transfer.coverage.clone();
         let (mut from, mut promised, mut blocks) = ((0, Position::ZERO), None::<Coverage>, Vec::new());
-        let store = |coverage, blocks| self.intake.time_storing(transfer.fill(coverage, blocks));
+        let store = |coverage, blocks| self.intake.time_storing(&self.store, transfer.fill(coverage, blocks));
         loop {
+            if !urgent {
+                self.give_way_to_guests().await;
+            }
             let (speed, fill_rate) = (self.intake.speed(), self.fill_rate());
             let settings = self.peers.view().settings.clone();
             let pace = if urgent {
                 Pace::FLAT_OUT
             } else {
-                self.pace_of_fetch(Some(self.intake.own_speed()), fill_rate)
+                self.pace_of_fetch(speed, self.intake.headroom(), fill_rate)
             };
             if pace.rate == 0 {
                 return None;

@@ -11,11 +11,6 @@ use super::pace::{Pace, RATE_MIN, data_bytes};
 use crate::Holder;
 use crate::messages::{Export, LacksBlocks, RESEND_BLOCKS, Resend};
 
-/// A chunk waits up to so many intervals for this node's guests to leave room on its link. So a surge that never ends
-/// still leaves each target about 20 MB/s.
-const SURGE_LOOKS_MAX: u32 = 10;
-const SURGE_LOOK_INTERVAL: Duration = Duration::from_millis(5);
-
 impl Holder {
     pub(crate) async fn export(
         self: Rc<Self>,
@@ -24,14 +19,21 @@ impl Holder {
     ) -> Result<(kelpie_store::Export, Duration), ReadError> {
         // This node's own link or drive may be slower than those of the target's other sources.
         let speed = export.speed.into_iter().chain(self.intake.current_speed()).min();
-        let pace = if export.urgent { Pace::FLAT_OUT } else { self.pace_of_fetch(speed, export.fill_rate) };
+        let pace = if export.urgent {
+            Pace::FLAT_OUT
+        } else {
+            self.pace_of_fetch(speed, u64::MAX, export.fill_rate)
+        };
         // With room for the blocks' headers, or a chunk of two would be a chunk of one.
         let bytes_max = pace.chunk_bytes.min(export.bytes_max.into()) as usize + BLOCK_SIZE / 2;
+        let (rt, came) = (self.peers.rt(), self.peers.rt().now());
+        if !export.urgent {
+            self.give_way_to_guests().await;
+        }
+        let given_way = rt.now() - came;
         let reply = self.store.export(export.object, &export.except, export.from, bytes_max).await?;
-        let rt = self.peers.rt();
         let ready = rt.now();
         if !export.urgent {
-            self.give_way_to_a_surge().await;
             // A chunk waits for those before it. The target makes it wait for itself.
             let rate = pace.rate.max(RATE_MIN);
             let outflow = if export.fill_rate.is_some() { &self.fill_outflow } else { &self.outflow };
@@ -41,16 +43,7 @@ impl Holder {
                 rt.sleep_until(turn).await;
             }
         }
-        Ok((reply, rt.now() - ready))
-    }
-
-    /// A rate that the operator has set holds whatever guests do.
-    async fn give_way_to_a_surge(&self) {
-        let must_wait =
-            || self.peers.egress().is_surging() && self.peers.view().settings.recovery_rate.is_none();
-        for _ in (0..SURGE_LOOKS_MAX).take_while(|_| must_wait()) {
-            self.peers.rt().sleep(SURGE_LOOK_INTERVAL).await;
-        }
+        Ok((reply, given_way + (rt.now() - ready)))
     }
 
     pub(crate) async fn resend(self: Rc<Self>, _: NodeId, resend: Resend) -> Vec<Block> {

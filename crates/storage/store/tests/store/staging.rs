@@ -217,7 +217,10 @@ fn long_staged_writes_that_overlap_are_whole_or_absent_and_leak_no_page() {
         kept.borrow().iter().for_each(|&number| assert!(rig.store.info(staged(number)).is_some()));
         for copy in rig.store.scan(staged(0), usize::MAX) {
             let number = copy.object.birth.0 - Position::FIRST_STAGED.0;
-            assert!(rig.blocks(copy.object) == stage(number, blocks(number)).blocks, "seed {seed}, write {number}");
+            assert!(
+                rig.blocks(copy.object) == stage(number, blocks(number)).blocks,
+                "seed {seed}, write {number}"
+            );
         }
         rig.assert_empties();
     }
