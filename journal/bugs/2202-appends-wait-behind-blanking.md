@@ -4,7 +4,7 @@ Status: open.
 
 Harm: stop.
 
-Known issue: While one disk's writes saturate the drive of `--data`, its neighbours' writes wait about twice as long as in 0.2.0, or more. Limit that disk with `kelpie disk limit`. Nothing fails.
+Known issue: While one disk's writes saturate the drive of `--data`, its neighbours' writes wait a little longer than in 0.2.0, and about twice as long until `cluster upgrade`. Limit that disk with `kelpie disk limit`. Nothing fails.
 
 ## How it showed
 
@@ -24,9 +24,13 @@ The pattern's writes take half of the drive, and are in the same queue as the fr
 | The same in writes of 256 KiB | 14 | 17 |
 | 128 KiB | 12 | 18 |
 | 64 KiB | 15 | 18 |
+| [Stamps in place of blanking](../ring.md), which were kept | 8.5 | 10.1 |
+| … with new files filled 256 KiB at a time | 8.6 | 10.3 |
+
+With stamps the busy log gets 189 MiB a second through. What is still filled is new files, which go on growing through the test.
 
 Left to try: admit less of one log's bulk (`log/keeper/bulk.rs`), or hold it back while blanked space is short.
 
 ## Tests
 
-In `log/tests.rs`, `appends_beside_another_logs_bulk_do_not_wait_behind_its_blanking` has the old limits, and is expected to fail. The two original tests allow twice the wait, and ask for half the bulk.
+In `log/tests.rs`, `appends_beside_another_logs_bulk_do_not_wait_behind_its_blanking` has the old limits, and is expected to fail. The two original tests allow 10 and 12 ms.

@@ -47,6 +47,7 @@ pub trait File {
     /// It fails, too, if somebody else has deleted the file.
     fn sync(&self) -> Local<'static, Result<(), FileError>>;
     /// Takes space for a range, growing the file if need be, so that writes there can't find the drive full.
+    /// On a file system that copies on writing they still can, once it [is exhausted](Folder::is_exhausted).
     fn reserve(&self, offset: u64, length: u64) -> Local<'static, Result<(), FileError>>;
     /// Gives a range's space back. It then reads as zeros; the size stays. A file system that has no holes, or no room
     /// to note this one, answers [`FileError::Full`], and the space stays the caller's.
@@ -78,6 +79,11 @@ pub trait Folder {
     fn oldest_operation(&self) -> Duration;
     /// Bytes that can still be written to the drive, as of about a second ago at worst.
     fn free_space(&self) -> u64;
+    /// Whether overwriting takes room here, and the little that is left must be kept for what frees some.
+    /// Then even space that was [reserved](File::reserve) is not for guests' data.
+    fn is_exhausted(&self) -> bool {
+        false
+    }
     /// Bytes in use on its file system, by anybody, as of a moment ago. Zero if that isn't known.
     fn used_space(&self) -> u64 {
         0

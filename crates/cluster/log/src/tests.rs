@@ -240,19 +240,18 @@ fn appends_beside_bulk(lengths: &'static [usize]) -> (Duration, u64) {
     (waits[waits.len() * 9 / 10], bulk_bytes)
 }
 
-/// On a drive of 256 MiB/s, a frame of 4 MiB takes 16 ms, and its blanking as long again.
+/// On a drive of 256 MiB/s, a frame of 4 MiB takes 16 ms.
 #[test]
 fn a_small_append_waits_behind_only_a_little_of_another_logs_bulk() {
     let (ninth_decile, bulk_bytes) = appends_beside_bulk(&[4096]);
-    assert!(ninth_decile < Duration::from_millis(16), "{ninth_decile:?}");
-    // Half of the drive goes to blanking.
-    assert!(bulk_bytes > 85 << 20, "the busy log got only {bulk_bytes} bytes through");
+    assert!(ninth_decile < Duration::from_millis(10), "{ninth_decile:?}");
+    assert!(bulk_bytes > 160 << 20, "the busy log got only {bulk_bytes} bytes through");
 }
 
 #[test]
 fn a_large_append_does_not_queue_behind_another_logs_bulk() {
     let (ninth_decile, _) = appends_beside_bulk(&[4096, 64 << 10]);
-    assert!(ninth_decile < Duration::from_millis(20), "{ninth_decile:?}");
+    assert!(ninth_decile < Duration::from_millis(12), "{ninth_decile:?}");
 }
 
 // Known issue: bug 2202.

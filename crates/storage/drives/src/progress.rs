@@ -105,6 +105,10 @@ impl Folder for Tracked<dyn Folder> {
     fn free_space(&self) -> u64 {
         self.inner.free_space()
     }
+
+    fn is_exhausted(&self) -> bool {
+        self.inner.is_exhausted()
+    }
 }
 
 impl File for Tracked<dyn File> {

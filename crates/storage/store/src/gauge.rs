@@ -57,6 +57,9 @@ impl Gauge {
 
     /// The pages that ordinary merges can still take.
     pub fn available(&self) -> u64 {
+        if self.is_exhausted() {
+            return 0;
+        }
         (self.room(Space::Normal) + self.spare.get()).saturating_sub(KEPT_BACK)
     }
 
@@ -65,6 +68,11 @@ impl Gauge {
         let free = self.free();
         let margin = ((free + self.used.get() + self.spare.get()) / 50).clamp(4 * MIB, 4096 * MIB);
         free.saturating_sub(if space == Space::Reserve { margin - MIB } else { margin })
+    }
+
+    /// Whether even spare pages are only for [`Space::Reserve`], since writing them takes room.
+    pub fn is_exhausted(&self) -> bool {
+        self.folder.is_exhausted()
     }
 
     pub fn free(&self) -> u64 {

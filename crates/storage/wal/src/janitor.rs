@@ -44,6 +44,8 @@ pub struct Janitor {
     unwanted: Vec<Segment>,
     next_cut: Instant,
     blanker: Blanker,
+    /// Until then, a drive that is too full fails the start, which says so.
+    is_running: bool,
 }
 
 pub async fn write_zeros(file: &dyn File, offset: u64, length: u64) -> Result<(), FileError> {
@@ -71,6 +73,7 @@ impl Janitor {
             unwanted: Vec::new(),
             next_cut: Instant::default(),
             blanker: Blanker::default(),
+            is_running: false,
         };
         janitor.save(Vec::new()).await?;
         Ok(janitor)
@@ -117,12 +120,15 @@ impl Janitor {
     }
 
     pub async fn run(mut self) {
+        self.is_running = true;
         let shared = self.shared();
+        shared.state.borrow_mut().is_exhausted = shared.folder.is_exhausted();
         let mut next_tick = shared.rt.now() + TICK;
         loop {
             if shared.rt.now() >= next_tick {
                 next_tick = shared.rt.now() + TICK;
                 shared.state.borrow_mut().was_refused = false;
+                shared.state.borrow_mut().is_exhausted = shared.folder.is_exhausted();
                 shared.state.borrow_mut().demand.tick(shared.folder.free_space());
                 shared.upkeep_due.notify();
             }
@@ -396,7 +402,11 @@ impl Janitor {
 
     async fn delete_files(&self, segments: Vec<Segment>) -> Result<(), FileError> {
         for segment in segments {
-            self.shared.folder.remove(&segment.listing.file_name()).await?;
+            match self.shared.folder.remove(&segment.listing.file_name()).await {
+                // btrfs needs room even for this. The next open deals with the file.
+                Err(FileError::Full) => {}
+                outcome => outcome?,
+            }
         }
         Ok(())
     }
@@ -405,7 +415,7 @@ impl Janitor {
     async fn save(&mut self, spares: Vec<Segment>) -> Result<(), FileError> {
         let (manifest, layouts) = self.describe(&self.shared.state.borrow(), &spares);
         let Manifest { cluster, epoch, sealed_before, .. } = manifest;
-        self.manifest.save(manifest, &layouts).await?;
+        self.manifest.save(manifest, &layouts, self.is_running.then_some(&self.shared)).await?;
         self.cluster = cluster;
         self.last_save = self.shared.rt.now();
         let state = &mut *self.shared.state.borrow_mut();

@@ -13,6 +13,7 @@ use serde::{Deserialize, Serialize};
 use crate::blank::blanked_salt;
 use crate::frame::COUNT_MAX;
 use crate::layout::Layout;
+use crate::state::Shared;
 use crate::{Dropped, OpenError, bad_sectors};
 
 /// Every format starts with the magic, its number, a length and, after that many bytes, a checksum.
@@ -149,12 +150,22 @@ impl ManifestFiles {
         Ok((Self { files, saves }, Loaded::Intact(manifest, layouts)))
     }
 
-    pub async fn save(&mut self, manifest: Manifest, layouts: &[Layout]) -> Result<(), FileError> {
+    /// With `patient`, it waits for room on a file system that needs some for this.
+    pub async fn save(
+        &mut self,
+        manifest: Manifest,
+        layouts: &[Layout],
+        patient: Option<&Shared>,
+    ) -> Result<(), FileError> {
         self.saves += 1;
         let bytes = encode(self.saves, manifest, layouts);
         assert!(bytes.len() <= FILE_SIZE, "{} segments are too many", layouts.len());
         for file in &self.files {
-            file.write_synced(0, vec![bytes.clone()]).await?;
+            let write = || file.write_synced(0, vec![bytes.clone()]);
+            match patient {
+                Some(shared) => shared.overwrite(write).await?,
+                None => write().await?,
+            }
         }
         Ok(())
     }

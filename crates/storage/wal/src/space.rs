@@ -177,9 +177,18 @@ fn unspoken_for(state: &State, drive_free: u64) -> u64 {
     available.saturating_sub(for_cleaner).max(while_little_is_live)
 }
 
+/// The same, as far as the file system would let it be written.
+fn writable(state: &State, drive_free: u64) -> u64 {
+    match (state.refused_overwrites, state.is_exhausted) {
+        (1.., _) => 0,
+        (0, true) => unspoken_for(state, drive_free).min(SMALL_RESERVE),
+        (0, false) => unspoken_for(state, drive_free),
+    }
+}
+
 pub fn room(state: &State, bytes: u64, drive_free: u64) -> Room {
     let in_queue = (QUEUE_COST_MAX + SMALL_RESERVE).saturating_sub(state.queue.cost());
-    match unspoken_for(state, drive_free).min(in_queue).checked_sub(bytes.saturating_add(ALIGNMENT as u64)) {
+    match writable(state, drive_free).min(in_queue).checked_sub(bytes.saturating_add(ALIGNMENT as u64)) {
         Some(SMALL_RESERVE..) => Room::Plenty,
         Some(_) => Room::ReserveOnly,
         None => Room::None,
@@ -187,7 +196,7 @@ pub fn room(state: &State, bytes: u64, drive_free: u64) -> Room {
 }
 
 pub fn room_for_guests(state: &State, drive_free: u64) -> u64 {
-    unspoken_for(state, drive_free).saturating_sub(SMALL_RESERVE + ALIGNMENT as u64)
+    writable(state, drive_free).saturating_sub(SMALL_RESERVE + ALIGNMENT as u64)
 }
 
 pub fn has_long_queue(state: &State) -> bool {

@@ -3,9 +3,10 @@
 use std::cell::{Cell, RefCell};
 use std::collections::VecDeque;
 use std::rc::Rc;
+use std::time::Duration;
 
 use bytes::Bytes;
-use kelpie_env::{FileError, Folder, Instant, Marker, Rt, Signal, Witness};
+use kelpie_env::{FileError, Folder, Instant, Local, Marker, Rt, Signal, Witness};
 use kelpie_types::{ClusterId, EpochId, Incarnation};
 
 use crate::Dropped;
@@ -13,6 +14,10 @@ use crate::index::{Index, Place};
 use crate::queue::Queue;
 use crate::reader::Failures;
 use crate::space::Demand;
+
+const RETRY_WHEN_FULL: Duration = Duration::from_millis(200);
+
+pub type Writing = Local<'static, Result<(), FileError>>;
 
 pub struct Shared {
     pub rt: Rt,
@@ -67,6 +72,29 @@ impl Shared {
         if self.state.borrow().was_refused { 0 } else { self.folder.free_space() }
     }
 
+    /// Writes over space that the files have. A file system that copies on writing may have no room even for that, and
+    /// part of it may be on the drive by then, so there is no way but forward. Nothing more is admitted meanwhile.
+    pub async fn overwrite(&self, write: impl Fn() -> Writing) -> Result<(), FileError> {
+        let mut is_refused = false;
+        loop {
+            match write().await {
+                Err(FileError::Full) => {}
+                outcome => {
+                    self.state.borrow_mut().refused_overwrites -= u32::from(is_refused);
+                    return outcome;
+                }
+            }
+            if !std::mem::replace(&mut is_refused, true) {
+                tracing::warn!(
+                    "the keeper waits for room: its file system is too full even to overwrite a file"
+                );
+                self.state.borrow_mut().refused_overwrites += 1;
+                self.tended.notify();
+            }
+            self.rt.sleep(RETRY_WHEN_FULL).await;
+        }
+    }
+
     /// After a failed write or sync the files' contents are unknown, and a retry may lie.
     pub async fn or_halt<T>(&self, result: Result<T, FileError>) -> T {
         match result {
@@ -116,6 +144,10 @@ pub struct State {
     pub awaited: u64,
     /// The drive turned out to be full, whatever it says. Cleared at each tick.
     pub was_refused: bool,
+    /// As [`Folder::is_exhausted`] had it at the last frame or tick.
+    pub is_exhausted: bool,
+    /// How many writes are waiting for room in [`Shared::overwrite`].
+    pub refused_overwrites: u32,
     /// Every frame before this one is durable.
     pub next_serial: u64,
     /// As the manifest has it.
@@ -168,6 +200,8 @@ impl State {
             largest_recycling: 0,
             awaited: 0,
             was_refused: false,
+            is_exhausted: false,
+            refused_overwrites: 0,
             next_serial,
             sealed_before: 0,
             cluster: None,

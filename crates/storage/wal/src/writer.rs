@@ -5,12 +5,11 @@ use std::time::Duration;
 
 use bytes::{Bytes, BytesMut};
 use kelpie_env::sabotage::{Rule, broken};
-use kelpie_env::{FileError, Local};
 
 use crate::frame::{FRAME_OVERHEAD_MAX, Frame, FrameId, Record};
 use crate::incarnation::Progress;
 use crate::space;
-use crate::state::{Shared, State};
+use crate::state::{Shared, State, Writing};
 
 pub const FRAME_SIZE_MAX: u64 = 4 << 20;
 /// Moves may add this much to a frame, or else double it. So they cost an append little, and still
@@ -19,14 +18,14 @@ const MOVES_PER_FRAME: u64 = 128 << 10;
 /// How long moves wait for an append to ride with. In a frame of their own they could hold one up.
 const RIDE_WAIT: Duration = Duration::from_millis(2);
 
-/// A frame that is on its way to the drive.
+/// A frame for the open segment.
 struct Commit {
     frame: Frame,
     /// How many of its records are from the queue. The others are the cleaner's moves.
     queued: usize,
     queued_cost: u64,
     moved_cost: u64,
-    write: Local<'static, Result<(), FileError>>,
+    pages: Bytes,
 }
 
 /// Memory that one frame leaves to the next.
@@ -49,9 +48,10 @@ pub async fn run(shared: Rc<Shared>) {
             let _ = shared.rt.timeout(RIDE_WAIT, shared.work_queued.until(has_queued)).await;
         }
         let commit = begin(&shared, &mut scratch);
-        if let Some(mut commit) = commit {
+        if let Some(commit) = commit {
             shared.state.borrow_mut().writing_since = Some(shared.rt.now());
-            shared.or_halt((&mut commit.write).await).await;
+            let write = || write(&shared.state.borrow(), &commit);
+            shared.or_halt(shared.overwrite(write).await).await;
             shared.state.borrow_mut().writing_since = None;
             finish(&shared, commit);
         } else {
@@ -98,7 +98,7 @@ fn begin(shared: &Shared, scratch: &mut Scratch) -> Option<Commit> {
     }
 }
 
-/// Starts writing as much as fits in the open segment, unless nothing does.
+/// Lays out as much as fits in the open segment, unless nothing does.
 fn fill_frame(
     state: &mut State,
     scratch: &mut Scratch,
@@ -132,11 +132,15 @@ fn fill_frame(
     let (frame, pages) =
         Frame::encode(open.lap(), id, open.filled, records, &scratch.bodies, &mut scratch.pages);
     scratch.bodies.clear();
-    let write = match broken(Rule::SkipLogSync) {
-        true => open.file.write(frame.extent.start, vec![pages]),
-        false => open.file.write_synced(frame.extent.start, vec![pages]),
-    };
-    Some(Commit { frame, queued, queued_cost, moved_cost, write })
+    Some(Commit { frame, queued, queued_cost, moved_cost, pages })
+}
+
+fn write(state: &State, Commit { frame, pages, .. }: &Commit) -> Writing {
+    let file = &state.index.segments[state.index.closed].file;
+    match broken(Rule::SkipLogSync) {
+        true => file.write(frame.extent.start, vec![pages.clone()]),
+        false => file.write_synced(frame.extent.start, vec![pages.clone()]),
+    }
 }
 
 fn take_moves(state: &mut State, budget: u64, items: &mut impl Extend<(Record, Bytes)>) -> u64 {
@@ -161,6 +165,7 @@ fn finish(shared: &Shared, Commit { frame, queued, queued_cost, moved_cost, .. }
     state.queue.release(queued);
     state.next_serial += 1;
     state.last_commit = shared.rt.now();
+    state.is_exhausted = shared.folder.is_exhausted();
     if queued > 0 {
         state.demand.count(unmoved_length, state.index.live_bytes());
         let padding = unmoved_length.saturating_sub(queued_cost);

@@ -38,6 +38,17 @@ pub struct DriveCounters {
     pub syncs: u64,
 }
 
+/// How a file system that copies on writing takes an overwrite.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum Overwrites {
+    #[default]
+    Taken,
+    /// It works, but the folder [is exhausted](Folder::is_exhausted).
+    OutOfTheReserve,
+    /// It finds the drive full, perhaps after a part has been written.
+    Refused,
+}
+
 pub(crate) struct Device {
     pub executor: Rc<Executor>,
     pub directory: RefCell<Directory>,
@@ -55,6 +66,7 @@ pub(crate) struct Device {
     pub failing_writes: Cell<f64>,
     pub failing_syncs: Cell<f64>,
     pub stale_free_space: Cell<Option<u64>>,
+    pub overwrites: Cell<Overwrites>,
     /// Of whoever opened it last.
     lock: RefCell<Weak<Lock>>,
     capacity: Cell<u64>,
@@ -76,7 +88,10 @@ impl Device {
     }
 
     pub fn free_space(&self) -> u64 {
-        self.capacity.get().saturating_sub(self.used_space())
+        match self.overwrites.get() {
+            Overwrites::Taken => self.capacity.get().saturating_sub(self.used_space()),
+            Overwrites::OutOfTheReserve | Overwrites::Refused => 0,
+        }
     }
 
     pub fn oldest_operation(&self) -> Duration {
@@ -137,6 +152,7 @@ impl Drive {
             failing_reads: Cell::default(),
             garbled_reads: Cell::default(),
             blank_reads: Cell::default(),
+            overwrites: Cell::default(),
             held_reads: RefCell::default(),
             reads_released: Default::default(),
             bad_sectors: RefCell::default(),
@@ -362,6 +378,11 @@ impl Drive {
     pub fn fill_unnoticed(&self) {
         self.0.stale_free_space.set(Some(self.0.free_space()));
         self.0.capacity.set(self.used_space());
+    }
+
+    /// Unless they are [taken](Overwrites::Taken), the drive has no free space either.
+    pub fn set_overwrites(&self, overwrites: Overwrites) {
+        self.0.overwrites.set(overwrites);
     }
 
     pub fn used_space(&self) -> u64 {

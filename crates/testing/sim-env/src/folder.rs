@@ -11,7 +11,7 @@ use kelpie_env::{File, FileError, Folder, Local};
 use crate::Random;
 use crate::contents::{Contents, Edit, PAGE, SECTOR};
 use crate::directory::Renaming;
-use crate::drive::{Device, Ending};
+use crate::drive::{Device, Ending, Overwrites};
 use crate::executor::Group;
 use crate::inode::{Inode, SharedInode};
 use crate::promise::Promise;
@@ -112,7 +112,10 @@ impl Mount {
         if needed > 0 && needed > self.device.free_space() {
             return Err(FileError::Full);
         }
-        let result = self.fault(self.device.failing_writes.get());
+        let result = match (&edit, self.device.overwrites.get()) {
+            (Edit::Write(..), Overwrites::Refused) => Err(FileError::Full),
+            _ => self.fault(self.device.failing_writes.get()),
+        };
         if result.is_err() || (ending == Ending::Interrupted && executor.random.chance(0.3)) {
             edit = edit.cut_short(&executor.random);
         }
@@ -215,6 +218,10 @@ impl Folder for Mount {
 
     fn free_space(&self) -> u64 {
         self.device.stale_free_space.get().unwrap_or_else(|| self.device.free_space())
+    }
+
+    fn is_exhausted(&self) -> bool {
+        self.device.overwrites.get() != Overwrites::Taken
     }
 }
 

@@ -36,7 +36,7 @@ mod server;
 mod world;
 
 pub use cpu::CpuCosts;
-pub use drive::{Drive, DriveCounters, DriveImage};
+pub use drive::{Drive, DriveCounters, DriveImage, Overwrites};
 pub use filter::Filter;
 pub use heap::CountingHeap;
 pub use machine::Machine;

@@ -10,6 +10,7 @@ mod backups;
 mod bad_input;
 mod bench;
 mod bounds;
+mod btrfs;
 mod checking;
 mod clients;
 mod damage;

@@ -12,6 +12,7 @@ use std::time::{Duration, Instant};
 use rustix::fs::{AtFlags, FileType, Mode, OFlags, Stat};
 use rustix::io::Errno;
 
+use super::file_system;
 use super::renaming::change_name;
 use super::stored::Stored;
 
@@ -27,6 +28,8 @@ type OpenFiles = HashMap<String, Weak<Stored>>;
 /// The part of a folder that the pool's threads use.
 pub struct Directory {
     pub handle: Arc<fs::File>,
+    /// The free space that nothing may grow into, since overwrites need some.
+    pub overwrite_reserve: u64,
     path: PathBuf,
     /// Held while a name is changed or checked, so that the two always agree unless somebody else has been at work.
     open: Mutex<OpenFiles>,
@@ -41,7 +44,8 @@ impl Directory {
         lock(&handle, FOLDER_LOCK_WAIT)?;
         // A predecessor that was killed may have left names that we can see but a power cut would undo.
         handle.sync_all()?;
-        Ok(Self { handle: Arc::new(handle), path, open: Mutex::default() })
+        let overwrite_reserve = file_system::prepare(&handle)?;
+        Ok(Self { handle: Arc::new(handle), overwrite_reserve, path, open: Mutex::default() })
     }
 
     /// The kernel's name for the block device that it is on, if it is on one.

@@ -8,6 +8,7 @@ pub(crate) mod aligned;
 mod directory;
 mod dsync;
 mod file;
+mod file_system;
 pub(crate) mod mount_notes;
 mod mounts;
 mod operation;
@@ -201,6 +202,17 @@ impl DataFolder {
         if self.ring.is_some() { Engine::Uring } else { Engine::Threads }
     }
 
+    fn free_space_with_reserve(&self) -> u64 {
+        // The keeper and the store share the drive, and either could take the rest within one period.
+        if self.free_space.get() < FREE_SPACE_LOW + self.directory.overwrite_reserve
+            && self.has_keeper
+            && let Ok(exact) = self.directory.free_space()
+        {
+            self.free_space.set(exact);
+        }
+        self.free_space.get()
+    }
+
     fn run<T: Send + 'static>(
         &self,
         work: impl Fn(&Directory) -> io::Result<T> + Send + 'static,
@@ -257,14 +269,13 @@ impl Folder for DataFolder {
     }
 
     fn free_space(&self) -> u64 {
-        // The keeper and the store share the drive, and either could take the rest within one period.
-        if self.free_space.get() < FREE_SPACE_LOW
-            && self.has_keeper
-            && let Ok(exact) = self.directory.free_space()
-        {
-            self.free_space.set(exact);
-        }
-        self.free_space.get()
+        self.free_space_with_reserve().saturating_sub(self.directory.overwrite_reserve)
+    }
+
+    /// The first half of the reserve is for guests' overwrites, so that a drive isn't exhausted merely by being full.
+    fn is_exhausted(&self) -> bool {
+        let kept = self.directory.overwrite_reserve / 2;
+        kept > 0 && self.free_space_with_reserve() < kept
     }
 
     fn used_space(&self) -> u64 {

@@ -17,6 +17,7 @@ use rustix::io::{Errno, ReadWriteFlags};
 
 use super::aligned::Aligned;
 use super::file_error;
+use super::file_system::{FUSE_MAGIC, TMPFS_MAGIC, XFS_MAGIC};
 use super::syncs::Syncs;
 
 /// How much is zeroed at a time on a file system that can't allocate.
@@ -26,9 +27,6 @@ const FOLIO_SIZE_MAX: u64 = 2 << 20;
 
 /// tmpfs takes and frees space page by page, and keeps the file's writes waiting meanwhile.
 const IN_MEMORY_ALLOCATION_STEP: u64 = 128 << 10;
-const TMPFS_MAGIC: FsWord = 0x0102_1994;
-const XFS_MAGIC: FsWord = 0x5846_5342;
-const FUSE_MAGIC: FsWord = 0x6573_5546;
 
 pub struct Stored {
     file: fs::File,

@@ -179,6 +179,9 @@ impl Allocator {
 
     /// Sets `pages` aside, if there is room.
     pub async fn promise(&self, pages: u64, space: Space) -> Option<Promise<'_>> {
+        if space == Space::Normal && pages > 0 && self.shared.gauge.is_exhausted() {
+            return None;
+        }
         let kept_back = if space == Space::Normal { KEPT_BACK } else { 0 };
         let missing = || {
             let state = self.state.borrow();

@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use kelpie_sim_env::Overwrites;
 use kelpie_wal::{RESERVE, Room};
 
 use crate::rig::{MIB, Rig, SECOND, key};
@@ -205,4 +206,58 @@ fn the_files_follow_what_is_live_however_fast_it_is_written() {
         assert!(used_max <= 7 * window * MIB + 16 * MIB);
         rig.reopen_and_check();
     }
+}
+
+/// Bug 3300.
+#[test]
+fn a_file_system_with_no_room_to_overwrite_only_makes_the_files_wait() {
+    for seed in 0..40 {
+        let mut rig = Rig::new(seed);
+        rig.work(rig.below(300));
+        rig.drive.set_overwrites(Overwrites::Refused);
+        rig.put(key(1, 1), 50_000);
+        rig.world.run_for(5 * SECOND);
+        assert!(rig.machine.process().is_some(), "seed {seed}: it halted");
+        assert_eq!(rig.wal.room(100), Room::None, "seed {seed}");
+        rig.model.keys().for_each(|&key| rig.check_body(key));
+
+        rig.drive.set_overwrites(Overwrites::Taken);
+        if seed % 2 == 0 {
+            rig.sync();
+            rig.world.run_for(2 * SECOND);
+            assert_eq!(rig.wal.room(4096), Room::Plenty, "seed {seed}");
+        }
+        rig.machine.power_cut();
+        rig.reopen_and_check();
+    }
+}
+
+/// Bug 3300.
+#[test]
+fn the_last_room_to_overwrite_is_kept_for_small_puts() {
+    let mut rig = Rig::new(0);
+    rig.work(200);
+    rig.drive.set_overwrites(Overwrites::OutOfTheReserve);
+    rig.reopen_and_check();
+    rig.world.run_for(SECOND / 100);
+    for _ in 0..1000 {
+        assert_eq!((rig.wal.room(100), rig.wal.room_for_guests()), (Room::ReserveOnly, 0));
+        assert!(!rig.world.run(rig.wal.make_room(4096, RESERVE)));
+        rig.put(key(2, 1), 100);
+        rig.sync();
+        rig.world.run_for(Duration::from_millis(5));
+    }
+    rig.drive.set_overwrites(Overwrites::Taken);
+    rig.world.run_for(2 * SECOND);
+    assert_eq!(rig.wal.room(4096), Room::Plenty);
+}
+
+// Known issue: bug 3301.
+#[test]
+#[should_panic(expected = "File(Full)")]
+fn the_files_open_although_there_is_no_room_to_overwrite() {
+    let mut rig = Rig::new(0);
+    rig.work(50);
+    rig.drive.set_overwrites(Overwrites::Refused);
+    rig.reopen_and_check();
 }

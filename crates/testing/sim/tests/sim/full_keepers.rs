@@ -2,6 +2,7 @@
 
 use kelpie_node_api::{DiskCommand, IoError};
 use kelpie_sim::{Cluster, Layout};
+use kelpie_sim_env::Overwrites;
 
 use crate::rig::*;
 
@@ -290,4 +291,44 @@ fn a_withheld_write_that_trims_have_passed_is_answered_only_if_it_is_saved() {
                 .for_each(|finds_room| trim_past_a_withheld_write(seed, sequel, finds_room));
         }
     }
+}
+
+/// Bug 3300. As on btrfs after a snapshot, overwrites have used up all but the last of the room.
+#[test]
+fn reads_starts_and_deletes_go_on_where_overwriting_takes_the_last_room() {
+    Cluster::simulate(0, Layout::of(3), async |cluster| {
+        let set = |overwrites| {
+            cluster.nodes().for_each(|it| cluster.machine(it).drive().set_overwrites(overwrites))
+        };
+        write_block(&create(&cluster, "bystander", 1).await, 0, 7).await;
+        let hog = create(&cluster, "disk", 0).await;
+        write_block(&hog, 0, 1).await;
+        cluster.sleep(2 * QUIET).await;
+
+        // Another program takes even that, for a while.
+        set(Overwrites::Refused);
+        let relent = async {
+            cluster.sleep(secs(10)).await;
+            assert!(cluster.nodes().all(|node| cluster.try_server(node).is_some()), "a node has halted");
+            set(Overwrites::Taken);
+        };
+        futures::join!(write_block(&hog, 0, 2), relent);
+
+        set(Overwrites::OutOfTheReserve);
+        cluster.sleep(secs(2)).await;
+        assert_eq!(hog.write(0, block(3)).await, Err(IoError::NoSpace));
+        assert_eq!(read_number(&hog, 0).await, 2);
+        drop(hog);
+        for node in cluster.nodes() {
+            cluster.machine(node).kill();
+            cluster.start(node);
+            cluster.sleep(secs(20)).await;
+        }
+        assert_eq!(read_number(&open(&cluster, "bystander").await, 0).await, 7);
+        execute(&cluster, "disk", DiskCommand::Delete { with_snapshots: false }).await;
+
+        set(Overwrites::Taken);
+        cluster.sleep(secs(5)).await;
+        write_block(&open(&cluster, "bystander").await, 0, 8).await;
+    });
 }
