@@ -51,6 +51,9 @@ pub struct DiskDetails {
     pub parent: Option<Parent>,
     /// Bytes that aren't holes, counting one copy.
     pub allocated: u64,
+    /// If not, `allocated` may leave out the latest writes.
+    #[serde(default)]
+    pub is_allocated_current: bool,
     /// The part of `allocated` that is read from ancestors.
     pub shared: u64,
     /// The node that has a client on it.

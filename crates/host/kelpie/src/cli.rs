@@ -8,7 +8,7 @@ use clap_complete::Shell;
 use crate::error::{Context, Error, Result};
 use crate::output::{self, Output};
 use crate::target::Target;
-use crate::{bench, libvirt, local, manage, node};
+use crate::{bench, csi, libvirt, local, manage, node};
 
 const EXIT_STATUS: &str = "Exit status: 0 done; 1 refused or failed, nothing changed; 2 bad usage; \
                            3 outcome unknown, safe to repeat.";
@@ -48,6 +48,9 @@ pub enum Command {
     /// Reserve and grow the disks of libvirt's domains
     #[command(subcommand)]
     Libvirt(libvirt::Command),
+    /// Run one half of the CSI driver, for Kubernetes, in the foreground
+    #[command(subcommand)]
+    Csi(csi::Command),
     /// Back disks up to a directory or S3, and restore them
     #[command(subcommand)]
     Backup(manage::backup::Command),

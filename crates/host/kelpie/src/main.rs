@@ -6,6 +6,7 @@
 mod allocator;
 mod bench;
 mod cli;
+mod csi;
 mod environment;
 mod error;
 mod libvirt;
@@ -62,6 +63,7 @@ async fn run(rt: kelpie_env::Rt, Cli { target, output, command }: Cli) -> Result
         Command::DeviceService(service) => service.run(),
         Command::Manage(command) => command.run(&target, output).await,
         Command::Libvirt(command) => command.run(&target, output).await,
+        Command::Csi(command) => command.run(&target).await,
         Command::Backup(command) => Box::pin(command.run(&target, output)).await,
         Command::Bench(bench) => bench.run(output),
         Command::Completions { shell } => cli::completions(shell),

@@ -192,6 +192,7 @@ impl Control for Pretend {
                 size,
                 parent,
                 allocated: disk.sectors.len() as u64 * SECTOR_SIZE,
+                is_allocated_current: true,
                 shared,
                 labels,
                 snapshot_bytes: Some(0),

@@ -134,6 +134,7 @@ impl Disks {
                 size: meta.size,
                 parent: summary.parent.filter(|_| meta.inherits),
                 allocated: bytes(allocation.mapped),
+                is_allocated_current: description.pending <= description.settled,
                 shared: bytes(allocation.inherited),
                 attached_to: description.attached_to.map(|node| self.cx.peers.view().name_of(node)),
                 reservation: meta.reservation_info(),

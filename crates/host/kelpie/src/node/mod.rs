@@ -7,7 +7,7 @@ mod anchor;
 mod claims;
 mod devices;
 mod joining;
-mod logging;
+pub mod logging;
 mod name_cache;
 mod secrets;
 mod settings;

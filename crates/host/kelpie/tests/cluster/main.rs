@@ -13,6 +13,7 @@ mod bounds;
 mod btrfs;
 mod checking;
 mod clients;
+mod csi;
 mod damage;
 mod data_path;
 mod drivers;

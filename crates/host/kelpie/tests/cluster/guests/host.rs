@@ -9,7 +9,7 @@ use super::vm::Vm;
 use crate::harness::{KELPIE, eventually, until};
 
 const MACHINE: &str = "-accel tcg -cpu max -smp 1,maxcpus=2 -m 1G -nodefaults -display none -no-reboot -serial stdio -machine q35";
-const PROGRAMS: &str = "setpriv fio mkfs.ext4 e2fsck resize2fs blkid";
+const PROGRAMS: &str = "setpriv fio mkfs.ext4 e2fsck resize2fs mount curl";
 const NODE_UNIT: &str = include_str!("../../../../../../packaging/kelpie.service");
 const SERVICE_UNIT: &str = include_str!("../../../../../../packaging/kelpie-devices.service");
 

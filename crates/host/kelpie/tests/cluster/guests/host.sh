@@ -13,9 +13,7 @@ modprobe nbd max_part=0
 export PATH=/usr/bin:/bin KELPIE_API=127.0.0.1:341 KELPIE_SECRET_FILE=/host/nodes/secret
 (umask 077 && kelpie secret >$KELPIE_SECRET_FILE && chown 100 $KELPIE_SECRET_FILE)
 
-# Busybox's shell would run its own programs of these names.
-setpriv() { /usr/bin/setpriv "$@"; }
-
+# Programs that busybox has too are given by their paths.
 # The test sets NODE_RIGHTS and SERVICE_RIGHTS to those of the package's units.
 start_node() {
     n=$1
@@ -35,6 +33,14 @@ start_service() {
     /usr/bin/setpriv --regid 100 --clear-groups --no-new-privs --bounding-set "$SERVICE_RIGHTS" \
         kelpie device-service >>/host/service.log 2>&1 &
     echo $! >/run/service.pid
+}
+
+# Takes a half of the CSI driver. A test may put programs in /run/first, to stand in for the real ones.
+start_plugin() {
+    mkdir -p /run/first
+    KELPIE_TOKEN=$(cat "/run/$1.token") PATH=/run/first:$PATH kelpie csi "$1" --endpoint "unix:///run/$1.sock" \
+        >>"/host/$1.log" 2>&1 &
+    echo $! >"/run/$1.pid"
 }
 
 # Takes a signal, and n0 or the like.

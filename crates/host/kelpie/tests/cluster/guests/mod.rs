@@ -1,5 +1,6 @@
 //! Linux guests on a real cluster, over both front ends, set up as docs/guests.md says.
 
+mod csi;
 mod devices;
 mod files;
 mod halted;

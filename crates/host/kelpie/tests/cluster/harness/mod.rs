@@ -3,6 +3,7 @@
 mod clock;
 mod cluster;
 mod commands;
+pub mod csi;
 mod data;
 mod device;
 mod faults;
