@@ -16,6 +16,7 @@ mod reread;
 mod run_dir;
 mod runtime;
 pub mod sabotage;
+mod signal;
 pub mod small_file;
 mod steps;
 mod threads;
@@ -33,7 +34,8 @@ pub use posting::{CallQueue, Inbox, Outlet, Posted, ReplyTo, ReturnAddress};
 pub use racing::{Race, Timeout, race};
 pub use reread::{READ_PATIENCE, Witness};
 pub use run_dir::{MARKER_SIZE_MAX, Marker, RunDir};
-pub use runtime::{Elapsed, Instant, Job, Rt, Runtime, Signal, Task};
+pub use runtime::{Elapsed, Instant, Job, Rt, Runtime, Task};
+pub use signal::Signal;
 pub use steps::{
     YieldBudget, contended_steps, poll_again_later, schedule_steps, yield_before_starting, yield_now,
 };

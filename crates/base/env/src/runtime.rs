@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use futures::FutureExt;
 use futures::future::{AbortHandle, abortable};
-use tokio::sync::{Notify, oneshot};
+use tokio::sync::oneshot;
 
 use crate::racing::{Limit, Timeout};
 use crate::{Bound, BoundCounts, Bounds, Local};
@@ -192,31 +192,5 @@ impl Rt {
     pub async fn halt<T>(&self, reason: &str) -> T {
         self.0.halt(reason);
         std::future::pending().await
-    }
-}
-
-/// A condition variable for tasks on one thread.
-#[derive(Default)]
-pub struct Signal(Notify);
-
-impl Signal {
-    /// Wakes every task that is waiting now.
-    pub fn notify(&self) {
-        self.0.notify_waiters();
-    }
-
-    /// Ends at the first [`notify`](Self::notify) after this call, even one before the first poll.
-    pub fn notified(&self) -> impl Future<Output = ()> + '_ {
-        self.0.notified()
-    }
-
-    /// Waits until `check` gives a value, trying now and after every notification.
-    pub async fn until<T>(&self, mut check: impl FnMut() -> Option<T>) -> T {
-        loop {
-            if let Some(value) = check() {
-                return value;
-            }
-            self.0.notified().await;
-        }
     }
 }
