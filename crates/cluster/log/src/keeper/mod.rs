@@ -15,6 +15,7 @@ mod recall;
 mod report;
 mod room;
 mod stranded;
+mod stubs;
 
 use std::cell::{Cell, RefCell};
 use std::collections::{BTreeMap, BTreeSet};
