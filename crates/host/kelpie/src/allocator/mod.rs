@@ -2,7 +2,10 @@
 //!
 //! Small things go to mimalloc, since the system's allocator took a seventh of a busy node's CPU time.
 //! Buffers go to the system's: it joins free neighbours whatever their sizes, where mimalloc keeps room
-//! for each size apart, and so held half as much again as was in use.
+//! for each size apart, and so held half as much again as was in use. The smallest are first sought among the
+//! thread's `recent` ones.
+
+mod recent;
 
 use std::alloc::{GlobalAlloc, Layout, System};
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
@@ -10,6 +13,7 @@ use std::time::Duration;
 
 use kelpie_env::{ALIGNMENT, Rt};
 use mimalloc::MiMalloc;
+use recent::Class;
 
 /// Anything smaller may be a block map, which would live on among the buffers and keep them from joining.
 const BUFFER_SIZE_MIN: usize = 64 << 10;
@@ -47,6 +51,9 @@ fn is_buffer(size: usize, align: usize) -> bool {
 // SAFETY: which allocator owns a block depends only on its layout, which callers must repeat.
 unsafe impl GlobalAlloc for BySize {
     unsafe fn alloc(&self, layout: Layout) -> *mut u8 {
+        if let Some(class) = Class::of(layout.size(), layout.align()) {
+            return class.take();
+        }
         if is_buffer(layout.size(), layout.align()) {
             PEAK.fetch_max(USED.fetch_add(layout.size(), Relaxed) + layout.size(), Relaxed);
             // SAFETY: the caller's promises are passed on.
@@ -57,6 +64,10 @@ unsafe impl GlobalAlloc for BySize {
     }
 
     unsafe fn dealloc(&self, block: *mut u8, layout: Layout) {
+        if let Some(class) = Class::of(layout.size(), layout.align()) {
+            // SAFETY: a block with this layout is of that class.
+            return unsafe { class.give_back(block) };
+        }
         if is_buffer(layout.size(), layout.align()) {
             USED.fetch_sub(layout.size(), Relaxed);
             // SAFETY: a block with this layout came from there.
@@ -70,12 +81,14 @@ unsafe impl GlobalAlloc for BySize {
         // SAFETY: as for `dealloc`. The caller promises that the new size makes a valid layout, and a
         // block that changes hands is copied into a distinct one, no further than the shorter goes.
         unsafe {
+            let [class, new_class] = [layout.size(), size].map(|size| Class::of(size, layout.align()));
             match [layout.size(), size].map(|size| is_buffer(size, layout.align())) {
+                _ if class.is_some() && class == new_class => block,
                 [true, true] => {
                     USED.fetch_add(size.wrapping_sub(layout.size()), Relaxed);
                     System.realloc(block, layout, size)
                 }
-                [false, false] => MiMalloc.realloc(block, layout, size),
+                [false, false] if class.or(new_class).is_none() => MiMalloc.realloc(block, layout, size),
                 _ => {
                     let moved = self.alloc(Layout::from_size_align_unchecked(size, layout.align()));
                     if !moved.is_null() {
