@@ -113,9 +113,9 @@ impl Keeper {
     /// The heads of the user's records that are kept here, committed or not.
     pub fn record_heads(&self, log: LogId) -> Vec<(Position, Bytes)> {
         let logs = self.logs.borrow();
-        let stubs = logs.get(&log).into_iter().flat_map(|kept| kept.records.iter());
+        let stubs = logs.get(&log).into_iter().flat_map(|kept| &kept.records);
         let data = stubs.filter(|(_, stub)| stub.kind == RecordKind::Data);
-        data.map(|(position, stub)| (position, stub.head.clone())).collect()
+        data.map(|(&position, stub)| (position, stub.head.clone())).collect()
     }
 
     pub(super) async fn list_records(
@@ -127,6 +127,6 @@ impl Keeper {
         let Some(kept) = logs.get(&log) else { return ListedRecords::default() };
         let checkpoints =
             kept.records.iter().filter(|(_, it)| matches!(it.kind, RecordKind::Checkpoint { .. }));
-        ListedRecords { records: kept.held(), checkpoints: checkpoints.map(|(at, _)| at).collect() }
+        ListedRecords { records: kept.held(), checkpoints: checkpoints.map(|(&at, _)| at).collect() }
     }
 }

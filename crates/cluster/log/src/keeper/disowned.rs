@@ -97,7 +97,7 @@ mod tests {
         }
         let kept = &open().0[&LOG];
         assert!(kept.is_on(BranchId { salvages: 0, random: 2 }));
-        kept.mark.iter().map(|mark| mark.through.0).chain(kept.records.iter().map(|(at, _)| at.0)).collect()
+        kept.mark.iter().map(|mark| mark.through.0).chain(kept.records.keys().map(|at| at.0)).collect()
     }
 
     /// Bug 2200.

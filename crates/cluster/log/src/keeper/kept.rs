@@ -12,7 +12,6 @@ use serde::{Deserialize, Serialize};
 use super::disowned::Disowned;
 use super::pointers::FormerPeers;
 use super::stranded::{Finding, SetAside};
-use super::stubs::Stubs;
 use crate::ancestry::{BranchId, Stranding};
 use crate::consent::{Consent, GivenConsent};
 use crate::forks::LogEnd;
@@ -86,7 +85,7 @@ pub(super) struct Kept {
     /// It is stored with the duty.
     disowned: Disowned,
     pub mark: Option<MarkHead>,
-    pub records: Stubs,
+    pub records: BTreeMap<Position, Stub>,
     /// When its writer was last heard of.
     pub heard_at: Instant,
     /// Some writer has called on its seat since this process started.
@@ -114,7 +113,7 @@ impl Kept {
             duty: Duty::default(),
             disowned: Disowned::default(),
             mark: None,
-            records: Stubs::default(),
+            records: BTreeMap::new(),
             heard_at: Instant::default(),
             has_heard_writer: false,
             has_heard_peers: false,
@@ -132,7 +131,7 @@ impl Kept {
     }
 
     pub fn held(&self) -> Vec<Held> {
-        let describe = |(position, stub): (Position, &Stub)| Held {
+        let describe = |(&position, stub): (&Position, &Stub)| Held {
             position,
             author: stub.author,
             accepted: stub.accepted,
@@ -142,7 +141,7 @@ impl Kept {
     }
 
     pub fn end(&self) -> LogEnd {
-        let records = self.records.iter().map(|(position, stub)| (stub.author, position));
+        let records = self.records.iter().map(|(&position, stub)| (stub.author, position));
         records.chain(self.mark.map(|mark| (mark.author, mark.through))).max().unwrap_or_default()
     }
 
@@ -270,7 +269,8 @@ impl Kept {
 
     /// Whether accepting the record would take only a note, and not room for it.
     pub fn can_note(&self, record: &Record, accepted: Generation) -> bool {
-        let Some(stub) = self.records.get(record.position).filter(|stub| stub.author == record.author) else {
+        let Some(stub) = self.records.get(&record.position).filter(|stub| stub.author == record.author)
+        else {
             return false;
         };
         let stretches = &self.duty.reaccepted;
@@ -283,7 +283,7 @@ impl Kept {
 
     /// A stretch may span holes: whatever fills one later is accepted under no less.
     fn continues_last_stretch(&self, position: Position, author: Generation, accepted: Generation) -> bool {
-        let previous = self.records.range(..position).next_back().map(|(previous, _)| previous);
+        let previous = self.records.range(..position).next_back().map(|(&previous, _)| previous);
         let last = self.duty.reaccepted.last();
         last.is_some_and(|last| (last.author, last.accepted, Some(last.to)) == (author, accepted, previous))
     }
@@ -316,8 +316,7 @@ impl Kept {
 
     /// Says whether that changed anything.
     fn reaccept(&mut self, position: Position, accepted: Generation) -> bool {
-        let Some(stub) = self.records.existing().get_mut(&position).filter(|stub| stub.accepted < accepted)
-        else {
+        let Some(stub) = self.records.get_mut(&position).filter(|stub| stub.accepted < accepted) else {
             return false;
         };
         stub.accepted = accepted;
@@ -333,8 +332,8 @@ impl Kept {
     /// Each takeover notes the whole tail, so without this the notes would grow with the square of their number.
     fn drop_needless_stretches(&mut self) {
         self.duty.reaccepted.retain(|stretch| {
-            let mut records = self.records.range(stretch.from..).take_while(|&(at, _)| at <= stretch.to);
-            records.any(|(position, stub)| stretch.has(position, stub))
+            let mut records = self.records.range(stretch.from..).take_while(|&(&at, _)| at <= stretch.to);
+            records.any(|(&position, stub)| stretch.has(position, stub))
         });
     }
 
@@ -366,9 +365,8 @@ impl Kept {
         wal.put(self.key(MARK), codec::encode(&head), mark.state);
         self.mark = Some(head);
         self.duty.reaccepted.retain(|stretch| stretch.to > head.through);
-        let records = self.records.existing();
-        let rest = records.split_off(&head.through.next());
-        if !std::mem::replace(records, rest).is_empty() {
+        let rest = self.records.split_off(&head.through.next());
+        if !std::mem::replace(&mut self.records, rest).is_empty() {
             wal.remove(self.log, DUTY.next()..=head.through);
         }
         // What an older author left beyond the mark can never join the log.
@@ -390,7 +388,7 @@ impl Kept {
             let Disowned { mark, accepted } = self.disowned;
             self.disowned = Disowned {
                 mark: self.mark.map(|mark| (mark.through, mark.author)).or(mark),
-                accepted: self.records.iter().map(|(_, stub)| stub.accepted).max().max(accepted),
+                accepted: self.records.values().map(|stub| stub.accepted).max().max(accepted),
             };
         }
     }
@@ -406,7 +404,7 @@ impl Kept {
     fn drop_contents(&mut self, wal: &Wal) {
         self.duty.reaccepted.clear();
         self.mark = None;
-        self.records = Stubs::default();
+        self.records.clear();
         wal.remove(self.log, DUTY.next()..=MARK);
     }
 
@@ -419,14 +417,14 @@ impl Kept {
         if position == MARK {
             self.mark = None;
         }
-        self.records.existing().remove(&position);
+        self.records.remove(&position);
         wal.remove(self.log, position..=position);
     }
 
     /// After a start: the stubs in the file say only what their records were first accepted under.
     fn apply_reacceptances(&mut self) {
         for stretch in self.duty.reaccepted.iter().filter(|stretch| stretch.from <= stretch.to) {
-            let stubs = self.records.existing().range_mut(stretch.from..=stretch.to).map(|(_, stub)| stub);
+            let stubs = self.records.range_mut(stretch.from..=stretch.to).map(|(_, stub)| stub);
             for stub in stubs.filter(|stub| stub.author == stretch.author) {
                 stub.accepted = stub.accepted.max(stretch.accepted);
             }
@@ -445,9 +443,7 @@ impl Kept {
     }
 
     fn drop_records(&mut self, wal: &Wal, is_needless: impl Fn(Position, &Stub) -> bool) {
-        for (position, _) in
-            self.records.existing().extract_if(.., |&position, stub| is_needless(position, stub))
-        {
+        for (position, _) in self.records.extract_if(.., |&position, stub| is_needless(position, stub)) {
             wal.remove(self.log, position..=position);
         }
     }
@@ -462,7 +458,7 @@ pub(super) fn load(wal: &Wal, entries: Vec<(Key, Bytes)>) -> (BTreeMap<LogId, Ke
         let loaded = match key.position {
             DUTY => Disowned::decode_with_duty(&head).map(|both| (kept.disowned, kept.duty) = both),
             MARK => codec::decode(&head).map(|mark| kept.mark = Some(mark)),
-            position => codec::decode(&head).map(|stub| kept.records.insert(position, stub)),
+            position => codec::decode(&head).map(|stub| drop(kept.records.insert(position, stub))),
         };
         intact &= loaded.is_ok();
     }
@@ -510,13 +506,13 @@ mod tests {
             let start = Record { position, author: generation, kind: RecordKind::Start, payload };
             kept.accept_all(&wal, [rest, std::slice::from_ref(&start)].concat(), false, generation).unwrap();
             tail.push(start);
-            assert!(kept.records.existing().values().all(|stub| stub.accepted == generation));
+            assert!(kept.records.values().all(|stub| stub.accepted == generation));
         }
-        let before: Vec<_> = kept.records.existing().values().map(|stub| stub.accepted).collect();
+        let before: Vec<_> = kept.records.values().map(|stub| stub.accepted).collect();
         // As the file has them.
-        kept.records.existing().values_mut().take(always_noted).for_each(|stub| stub.accepted = stub.author);
+        kept.records.values_mut().take(always_noted).for_each(|stub| stub.accepted = stub.author);
         kept.apply_reacceptances();
-        assert!(kept.records.existing().values().map(|stub| stub.accepted).eq(before));
+        assert!(kept.records.values().map(|stub| stub.accepted).eq(before));
     }
 
     #[test]
@@ -531,11 +527,11 @@ mod tests {
                 let refusal = kept.accept_all(&wal, vec![record.stub()], true, accepted).err();
                 assert_eq!(refusal, (author == accepted).then_some(Refusal::NeedsPayloads));
                 kept.accept_all(&wal, vec![record], false, accepted).unwrap();
-                codec::encode(&kept.records.existing()[&position])
+                codec::encode(&kept.records[&position])
             });
         let accepted_after_restart = |stub| {
             let entries = vec![(kept.key(DUTY), kept.duty.encode()), (kept.key(position), stub)];
-            load(&wal, entries).0[&kept.log].records.get(position).unwrap().accepted
+            load(&wal, entries).0[&kept.log].records[&position].accepted
         };
         assert_eq!(accepted_after_restart(replacement), third);
         assert_eq!(accepted_after_restart(replaced), first);

@@ -78,7 +78,7 @@ impl Keeper {
         let kept = logs.get(&log)?;
         let (position, author, is_mark) = match position {
             MARK => kept.mark.map(|mark| (mark.through, mark.author, true))?,
-            _ => (position, kept.records.get(position)?.author, false),
+            _ => (position, kept.records.get(&position)?.author, false),
         };
         Some(BodyId { log, position, author, is_mark })
     }

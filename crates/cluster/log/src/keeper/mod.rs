@@ -15,7 +15,6 @@ mod recall;
 mod report;
 mod room;
 mod stranded;
-mod stubs;
 
 use std::cell::{Cell, RefCell};
 use std::collections::{BTreeMap, BTreeSet};

@@ -20,7 +20,7 @@ use crate::roster::Roster;
 impl Keeper {
     pub(super) async fn recall(self: Rc<Self>, _: NodeId, recall: Recall) -> Vec<Record> {
         let log = recall.log;
-        let stub_at = |position| self.logs.borrow().get(&log)?.records.get(position).cloned();
+        let stub_at = |position| self.logs.borrow().get(&log)?.records.get(&position).cloned();
         // No taker asks for more than a batch, or one record, so the rest of a longer list is left out.
         let (bounds, mut weight) = (self.peers.rt().bounds(), 0);
         let fitting = recall.positions.iter().take_while(|&&position| {
