@@ -19,6 +19,8 @@ pub(crate) const APPEND_TIMEOUT: Duration = Duration::from_secs(3);
 pub(crate) const MESSAGE_BYTES: usize = 512 << 10;
 /// A message of small appends stays below what the network treats as bulk.
 pub(crate) const SMALL_MESSAGE_BYTES: usize = 30 << 10;
+/// For each keeper. An append that waits here may miss the frame that the keeper is gathering, and frames gather anyway.
+const IN_FLIGHT_MAX: usize = 8;
 
 /// One writer's records for one keeper.
 pub(crate) struct Submission {
@@ -39,7 +41,7 @@ impl Appender {
     pub fn start(peers: &Peers) -> Self {
         let caller = Caller::new(peers);
         let [small, large] = [SMALL_MESSAGE_BYTES, MESSAGE_BYTES]
-            .map(|bytes| Batcher::start(peers.rt(), caller.clone(), Batching::by_load(bytes)));
+            .map(|bytes| Batcher::start(peers.rt(), caller.clone(), Batching::by_load(bytes, IN_FLIGHT_MAX)));
         Self { caller, small, large }
     }
 

@@ -12,6 +12,8 @@ use crate::writer::{CONFIRM_TIMEOUT, Question, Shared};
 
 /// The most logs in one message, which keeps it under 100 KB.
 const BATCH_MAX: usize = 1024;
+/// For each keeper. It answers at once, so one that has more is busy, and is better off with larger messages.
+const IN_FLIGHT_MAX: usize = 2;
 
 pub(crate) struct Confirmer(Rc<Batcher<Entry>>);
 
@@ -59,7 +61,7 @@ impl Recipient for Asked {
 
 impl Confirmer {
     pub fn start(peers: &Peers) -> Self {
-        Self(Batcher::start(peers.rt(), Caller::new(peers), Batching::by_load(BATCH_MAX)))
+        Self(Batcher::start(peers.rt(), Caller::new(peers), Batching::by_load(BATCH_MAX, IN_FLIGHT_MAX)))
     }
 
     /// The writer is told the outcome later, and never from within this call.

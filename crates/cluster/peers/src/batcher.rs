@@ -28,9 +28,9 @@ impl Batching {
         Self { weight_max, in_flight_max: usize::MAX, delay_max: Duration::ZERO }
     }
 
-    /// A lone item is never delayed, and batches grow with the load.
-    pub fn by_load(weight_max: usize) -> Self {
-        Self { weight_max, in_flight_max: 2, delay_max: Duration::from_millis(1) }
+    /// An item is delayed only while so many messages are unanswered, so batches grow with the load.
+    pub fn by_load(weight_max: usize, in_flight_max: usize) -> Self {
+        Self { weight_max, in_flight_max, delay_max: Duration::from_millis(1) }
     }
 
     /// A message that isn't full waits for `delay` after its first item.
@@ -194,7 +194,10 @@ mod tests {
     fn each_rule_holds_a_message_back_only_as_it_says() {
         let turns: [&[u8]; 3] = [&[1, 2], &[3], &[4]];
         assert_eq!(messages(Batching::by_turn(9), &turns), [(0, vec![1, 2]), (10, vec![3]), (20, vec![4])]);
-        assert_eq!(messages(Batching::by_load(9), &turns), [(0, vec![1, 2]), (10, vec![3]), (21, vec![4])]);
+        assert_eq!(
+            messages(Batching::by_load(9, 2), &turns),
+            [(0, vec![1, 2]), (10, vec![3]), (21, vec![4])]
+        );
         assert_eq!(messages(Batching::by_time(9, 25 * MILLISECOND), &turns), [(25, vec![1, 2, 3, 4])]);
     }
 
