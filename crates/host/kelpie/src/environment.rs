@@ -14,7 +14,7 @@ use kelpie_backup::S3Access;
 use kelpie_env::Bounds;
 use kelpie_event_loop::Polling;
 use kelpie_node::Balancing;
-use kelpie_os::Engine;
+use kelpie_os::{Engine, KeeperThread};
 use tracing_subscriber::filter::{LevelFilter, Targets};
 
 use crate::error::{Error, Result};
@@ -75,6 +75,14 @@ pub fn balancing() -> Balancing {
         Balancing::AtRandom
     } else {
         Balancing::ByLoad
+    }
+}
+
+pub fn keeper_thread() -> KeeperThread {
+    if value("KELPIE_KEEPER_THREAD").is_some_and(|value| value == "shared") {
+        KeeperThread::Shared
+    } else {
+        KeeperThread::Own
     }
 }
 

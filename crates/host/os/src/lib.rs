@@ -35,5 +35,5 @@ pub use resolver::{RESOLVER, Resolver};
 pub use run_dir::{RunDirectory, default_run_dir, is_in_memory};
 pub use runtime::{raise_file_limit, reserve_blocking_thread, run, set_bounds, start_event_loop};
 pub use secret::{Secret, SecretError};
-pub use threads::NodeThreads;
+pub use threads::{KeeperThread, NodeThreads};
 pub use time_slice::shorten_time_slice;

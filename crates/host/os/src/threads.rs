@@ -6,18 +6,29 @@ use std::rc::Rc;
 use std::sync::mpsc;
 
 use kelpie_env::{Files, Local, Role, Rt, Thread, Threads};
-use tokio::sync::oneshot;
+use tokio::sync::mpsc::{UnboundedSender, unbounded_channel};
 
 use crate::peer::Destination;
 use crate::{DataFolder, PeerNetwork, RunDirectory};
 
 type Work = Box<dyn FnOnce(Rt) -> Local<'static, ()> + Send>;
 
+/// Where the keeper runs.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum KeeperThread {
+    #[default]
+    Own,
+    /// On the gateway's thread that calm guests gather on, if there are several. That spares the wake-ups between the
+    /// two, and they keep each other's code in the cache. It is off because other hosts' appends then wait behind this
+    /// host's surges. It suits hosts that are short of CPU. See `journal/short-calls.md`.
+    Shared,
+}
+
 pub struct NodeThreads {
     network: Rc<PeerNetwork>,
     folder: Rc<DataFolder>,
     run_dir: Rc<RunDirectory>,
-    unused: RefCell<BTreeMap<Role, oneshot::Sender<Work>>>,
+    unused: RefCell<BTreeMap<Role, UnboundedSender<Work>>>,
     announce: mpsc::Sender<(Role, Destination)>,
     announced: mpsc::Receiver<(Role, Destination)>,
 }
@@ -29,14 +40,23 @@ impl NodeThreads {
         folder: Rc<DataFolder>,
         run_dir: Rc<RunDirectory>,
         shards: usize,
+        keeper: KeeperThread,
     ) -> std::io::Result<Rc<Self>> {
         let mut unused = BTreeMap::new();
         for role in (1..shards).map(|shard| Role::Gateway(shard as u8)).chain([Role::Holder, Role::Keeper]) {
-            let (assign, assigned) = oneshot::channel::<Work>();
-            crate::start_event_loop(&thread_name(role), async |rt| {
-                if let Ok(work) = assigned.await {
-                    work(rt).await;
+            if role == Role::Keeper
+                && keeper == KeeperThread::Shared
+                && let Some(thread) = unused.get(&Role::Gateway(1))
+            {
+                unused.insert(role, UnboundedSender::clone(thread));
+                continue;
+            }
+            let (assign, mut assigned) = unbounded_channel::<Work>();
+            crate::start_event_loop(&thread_name(role), async move |rt| {
+                while let Some(work) = assigned.recv().await {
+                    rt.0.spawn(work(rt.clone()));
                 }
+                std::future::pending().await
             })?;
             unused.insert(role, assign);
         }
@@ -76,8 +96,7 @@ impl Threads for NodeThreads {
             let here = rt.clone();
             let serve =
                 Box::new(move |service| drop(announce.send((role, Destination::new(&here, service)))));
-            main(Thread { rt, network, open_files, serve }).await;
-            std::future::pending::<()>().await
+            main(Thread { rt, network, open_files, serve }).await
         };
         let thread = self.unused.borrow_mut().remove(&role).expect("each role has one thread");
         assert!(thread.send(Box::new(|rt| Box::pin(work(rt)))).is_ok(), "a thread waits for its work");

@@ -93,9 +93,15 @@ pub async fn run(rt: Rt, mut settings: Settings) -> Result {
 
     let run_dir = Rc::new(RunDirectory::open(&settings.run_dir, &settings.data));
     let network = PeerNetwork::new(rt.clone(), &keyring);
-    let threads =
-        NodeThreads::start(network.clone(), folder.clone(), run_dir.clone(), settings.gateway_threads)
-            .doing("start a thread")?;
+    let keeper = crate::environment::keeper_thread();
+    let threads = NodeThreads::start(
+        network.clone(),
+        folder.clone(),
+        run_dir.clone(),
+        settings.gateway_threads,
+        keeper,
+    )
+    .doing("start a thread")?;
     let env =
         Env { rt: rt.clone(), network: network.clone(), folder, anchor, run_dir, threads: threads.clone() };
     let opened = async {
