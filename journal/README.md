@@ -109,6 +109,7 @@ Each has the problem, the options and their figures, what was chosen, and what w
 | Speed | |
 |---|---|
 | [turns](turns.md) | where the slowest writes wait; one fair queue for a node; holders that pass surges on |
+| [short-calls](short-calls.md) | appends and confirmations with no task, why that gained little, and where a commit waits |
 | [message-cost](message-cost.md) | running messages and file calls to completion, TLS in place, and what gained nothing |
 | [small-writes](small-writes.md) | wake-ups, syncs, polling, and a busy neighbour |
 | [large-writes](large-writes.md) | through the log, or staged; the drive's ceiling; a busy neighbour |

@@ -21,7 +21,7 @@ What was live always fitted: 96 of clean cache, up to 114 dirty, 30 of block map
   yet 12% of the CPU went on faulting pages in again. That is now 2%.
 - glibc joins free neighbours, unless something long-lived lies between them. Cached blocks did, and then block maps. So the
   cache has its own slab, which then cost a copy for each hit (replies now share its blocks), and maps are small enough to stay with mimalloc.
-- Two heaps could each keep their peak. `kelpie/src/allocator.rs` therefore trims both when 48 MiB has gone unused for a second, or the
+- Two heaps could each keep their peak. `kelpie/src/allocator/` therefore trims both when 48 MiB has gone unused for a second, or the
   node falls quiet. A trim stops the event loop; for how long wasn't measured.
 - Long reads held up to 51 MiB of aligned buffers. They now take turns, 4 MiB at a time, and a node that only streams reads
   peaked at 122 to 140 instead of 181 to 196.

@@ -582,7 +582,7 @@ Each bug that isn't fixed is among the [known issues](../../README.md#known-issu
 | [2117](2117-a-copy-lags-while-health-is-ok.md) | a home's copies are behind just after health was ok | fixed |
 | [2200](2200-damage-brings-an-undone-checkpoint-back.md) | damage to a keeper's files brings back a checkpoint of an undone history | fixed |
 | [2201](2201-evacuation-by-an-outdated-taker.md) | a power cut just after an evacuation leaves a disk stopped | fixed |
-| [2202](2202-appends-wait-behind-blanking.md) | a disk that saturates its keepers' drives delays its neighbours more than in 0.2.0 | **open** |
+| [2202](2202-appends-wait-behind-blanking.md) | a disk that saturates its keepers' drives delays its neighbours more than in 0.2.0 | fixed |
 | [2203](2203-removal-ignores-doubts.md) | `member remove` gives up the only readable copy of a write without `--yes` | fixed |
 | [2230](2230-three-voters-have-no-margin.md) | two removed founders and one rollback bring a cluster of three back | fixed |
 | [2231](2231-rejoin-brings-the-other-sides-salvage.md) | `--rejoin` lets the other side's salvage outrank a sound disk | fixed |

@@ -240,27 +240,18 @@ fn appends_beside_bulk(lengths: &'static [usize]) -> (Duration, u64) {
     (waits[waits.len() * 9 / 10], bulk_bytes)
 }
 
-/// On a drive of 256 MiB/s, a frame of 4 MiB takes 16 ms.
+/// On a drive of 256 MiB/s, a frame of 4 MiB takes 16 ms. Bug 2202.
 #[test]
 fn a_small_append_waits_behind_only_a_little_of_another_logs_bulk() {
     let (ninth_decile, bulk_bytes) = appends_beside_bulk(&[4096]);
-    assert!(ninth_decile < Duration::from_millis(10), "{ninth_decile:?}");
-    assert!(bulk_bytes > 160 << 20, "the busy log got only {bulk_bytes} bytes through");
+    assert!(ninth_decile < Duration::from_millis(8), "{ninth_decile:?}");
+    assert!(bulk_bytes > 170 << 20, "the busy log got only {bulk_bytes} bytes through");
 }
 
 #[test]
 fn a_large_append_does_not_queue_behind_another_logs_bulk() {
     let (ninth_decile, _) = appends_beside_bulk(&[4096, 64 << 10]);
-    assert!(ninth_decile < Duration::from_millis(12), "{ninth_decile:?}");
-}
-
-// Known issue: bug 2202.
-#[test]
-#[should_panic(expected = "appends wait behind blanking")]
-fn appends_beside_another_logs_bulk_do_not_wait_behind_its_blanking() {
-    let waits = [appends_beside_bulk(&[4096]).0, appends_beside_bulk(&[4096, 64 << 10]).0];
-    let is_prompt = waits[0] < Duration::from_millis(8) && waits[1] < Duration::from_millis(10);
-    assert!(is_prompt, "appends wait behind blanking: {waits:?}");
+    assert!(ninth_decile < Duration::from_millis(10), "{ninth_decile:?}");
 }
 
 #[test]
