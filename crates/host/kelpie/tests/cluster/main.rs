@@ -37,6 +37,7 @@ mod outages;
 mod package;
 mod power_cuts;
 mod predecessors;
+mod proxmox;
 mod reservations;
 mod restarts;
 mod resuming;

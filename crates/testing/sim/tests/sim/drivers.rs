@@ -11,6 +11,7 @@ use kelpie_sim::{Cluster, Layout, run_seed_with_drivers};
 use crate::renames::{listed, send, ticket};
 use crate::reservations::{ENDED, reserve, restart, start_vm};
 use crate::rig::*;
+use crate::salvage::lost_shards::lose_shard;
 
 const DELETE: DiskCommand = DiskCommand::Delete { with_snapshots: true };
 
@@ -149,6 +150,21 @@ fn kept_snapshots_are_billed_outlast_a_power_cut_and_take_the_rest_with_them() {
         execute(&cluster, "b", DELETE).await;
         execute(&cluster, "a", DiskCommand::DeleteKeepingSnapshots).await;
         cluster.until_empty(RECOVERY).await;
+    });
+}
+
+#[test]
+fn kept_snapshots_are_found_by_their_labels_after_their_shard_is_lost() {
+    Cluster::simulate(1, Layout::of(12), async |cluster| {
+        write_slots(&create(&cluster, "a", 0).await, 1, 1).await;
+        execute(&cluster, "a", labelled("s", labels("7"))).await;
+        let id = listed(&cluster).await["a"];
+        execute(&cluster, "a", DiskCommand::DeleteKeepingSnapshots).await;
+        cluster.sleep(secs(30)).await;
+        lose_shard(&cluster, id % kelpie_catalog::SHARDS).await;
+        let kept = measured(&cluster).await.remove(0);
+        assert!(kept.id == id && kept.is_deleted(), "wrong answer: {kept:?}");
+        assert_eq!(find(&cluster, with_label("id=7")).await, Ok(vec![format!("{}@s", kept.name)]));
     });
 }
 

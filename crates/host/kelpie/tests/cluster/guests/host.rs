@@ -20,6 +20,7 @@ const BUILD_DISK: &str = r#"
     strip -o root/usr/bin/kelpie "$KELPIE"
     for program in $PROGRAMS; do cp "$(command -v "$program")" root/usr/bin; done
     ldd root/usr/bin/* | grep -o '\s/[^ ]*' | sort -u | xargs cp --parents -L -t root
+    for path in $PATHS; do cp -rL --parents "$path" root; done
     cp "$SCRIPT" root
     chmod -R go+rX root
     mkfs.ext4 -q -O ^has_journal -E lazy_itable_init=0 -N 20000 -d root disk.img 8G
@@ -39,12 +40,18 @@ fn rights(unit: &str) -> String {
 impl Host {
     /// Returns once its cluster is healthy.
     pub fn boot() -> Self {
+        Self::boot_with("", "")
+    }
+
+    /// It has these further programs, and under `/host` these files and folders.
+    pub fn boot_with(programs: &str, paths: &str) -> Self {
+        let programs = format!("{PROGRAMS} {programs}");
         let folder =
             tempfile::Builder::new().prefix("kelpie-").tempdir_in(env!("CARGO_TARGET_TMPDIR")).unwrap();
         let script = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/cluster/guests/host.sh");
         let built = Command::new("sh")
             .args(["-ec", BUILD_DISK])
-            .envs([("KELPIE", KELPIE), ("PROGRAMS", PROGRAMS), ("SCRIPT", script)])
+            .envs([("KELPIE", KELPIE), ("PROGRAMS", &programs), ("PATHS", paths), ("SCRIPT", script)])
             .current_dir(&folder)
             .status();
         assert!(built.unwrap().success());

@@ -4,7 +4,7 @@ mod csi;
 mod devices;
 mod files;
 mod halted;
-mod host;
+pub mod host;
 mod machines;
 mod memory;
 mod migration;
@@ -12,7 +12,7 @@ mod random_faults;
 mod relays;
 mod reserved;
 mod second_site;
-mod vm;
+pub mod vm;
 mod waiting;
 
 use std::path::{Path, PathBuf};
