@@ -45,12 +45,15 @@ All in an emulated guest with three nodes inside, on a machine that was shared a
 | udev 252, with a disk labelled `evil` and one with a volume group | With the rule, no read of either. Without, 70 and 38 reads, and `/dev/disk/by-label/evil` |
 | LVM 2.03.16's `vgs` | It shows the customer's group with no filter, and not with ours. **With ours and then `a\|.*\|` it shows it again,** by another of the device's names. So `map` refuses that too |
 | 400 MiB written through the page cache of a 512 MiB guest, with `dirty_ratio` at 90, and the node killed once | It ended, with the right checksum, no error and no OOM kill, after 23 stalls for reclaim. It wasn't run without the flag, so this doesn't show that the flag is needed |
+| Both units under systemd 252, as the guest's first process | Map, restart of each, growth and unmap work, with the capabilities that they should have. A write waited 4 s across the node's restart, as long as `disk show` did |
+| Kills and stops under load | The device was reconnected 0.15 s after the node had its disk again. The emulated node took 5 to 10 s to get that far |
 | Linux 6.12.124 | Both tests pass |
 
 The guest has the whole cluster, since a node and its service share Unix sockets. That makes each command take most of a second, and the tests two to four minutes.
 
 ## Wrong guesses
 
+- The service's unit allowed only `block-nbd` devices. systemd resolves that before `ExecStartPre` has loaded the module, so after a boot every `unmap` failed, until the service was restarted. The first run under systemd restarted it before unmapping, and passed.
 - A test detached a disk while one of its three nodes was dead. Three nodes can't commit with one down.
 - A test held a device open in the guest's shell, and then started a node, which inherited that. `unmap` was right to refuse.
 

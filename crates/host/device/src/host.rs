@@ -88,6 +88,12 @@ mod tests {
     }
 
     #[test]
+    fn the_unit_lets_the_service_open_devices_whose_module_it_loads_itself() {
+        let unit = include_str!("../../../../packaging/kelpie-devices.service");
+        assert!(!unit.lines().any(|line| line.starts_with("Device") || line.starts_with("PrivateDevices")));
+    }
+
+    #[test]
     fn the_manual_gives_the_rule_that_is_asked_for() {
         assert!(include_str!("../../../../docs/devices.md").contains(LVM_RULE));
     }
