@@ -7,7 +7,6 @@
 mod budget;
 mod closer;
 mod descriptors;
-mod heat;
 pub mod offload;
 mod outage;
 mod spin_budget;

@@ -4,13 +4,12 @@
 //! that has time does everything itself. One that has gone a while without sleeping gives long pieces of work to
 //! the process's pool, and being busy, needs no waking for the result. `journal/message-cost.md` has the figures.
 
-use std::cell::{Cell, RefCell};
+use std::cell::Cell;
 use std::sync::LazyLock;
 use std::time::{Duration, Instant};
 
 use kelpie_env::Class;
 
-use crate::heat::Heat;
 use crate::thread_pool::{Outcome, ThreadPool};
 
 /// A shorter wait for events found some ready, and didn't sleep.
@@ -33,7 +32,6 @@ thread_local! {
     static WAITING_SINCE: Cell<Instant> = Cell::new(Instant::now());
     /// Since when its waits have been added up, and their sum.
     static WAITS: Cell<(Instant, Duration)> = Cell::new((Instant::now(), Duration::ZERO));
-    static HEAT: RefCell<Heat> = RefCell::new(Heat::new(Instant::now()));
     static AWAKE_SINCE: Cell<Instant> = Cell::new(Instant::now());
 }
 
@@ -42,7 +40,6 @@ pub fn note_wait_begun(is_polled: bool) {
     WAITING_SINCE.set(Instant::now());
     if is_polled {
         AWAKE_SINCE.set(WAITING_SINCE.get());
-        HEAT.with_borrow_mut(Heat::note_polling);
     }
 }
 
@@ -51,7 +48,6 @@ pub fn note_wait_ended() {
     WAITS.with(|waits| waits.update(|(since, sum)| (since, sum + (now - WAITING_SINCE.get()))));
     if now - WAITING_SINCE.get() >= SLEEP_MIN {
         AWAKE_SINCE.set(now);
-        HEAT.with_borrow_mut(|heat| heat.note_sleep(now - WAITING_SINCE.get()));
     }
 }
 
@@ -63,17 +59,7 @@ pub fn busy_share() -> f32 {
 
 /// Whether this thread should have so many bytes encrypted and sent by [`run`].
 pub fn should_send(bytes: usize) -> bool {
-    bytes >= SEND_SIZE_MIN && is_saturated() || is_hot()
-}
-
-/// Such a thread gives away even short messages. Each would have to wake its receiver, and here several share a waking.
-fn is_hot() -> bool {
-    HEAT.with_borrow_mut(|heat| {
-        if crate::is_polling() {
-            heat.note_polling();
-        }
-        heat.is_hot(Instant::now())
-    })
+    bytes >= SEND_SIZE_MIN && is_saturated()
 }
 
 /// The same for merely copying them, or working out their checksums.
