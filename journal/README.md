@@ -119,6 +119,7 @@ Each has the problem, the options and their figures, what was chosen, and what w
 | [read-path](read-path.md) | shared messages, boot storms, and slow holders |
 | [overlapping-writes](overlapping-writes.md) | a relay sends them together, and again as one |
 | [misaligned-writes](misaligned-writes.md) | each logs the block that it shares with the next |
+| [one-buffer](one-buffer.md) | large requests without copies; why that gained less than expected, and small pages slow a drive |
 | [hot-disk](hot-disk.md) | where one disk's thread spends its time |
 
 | Operating it | |

@@ -26,4 +26,4 @@ The transport was rewritten between the two profiles of the last three rows, so 
 | The log's writer, which encodes each record for three keepers | 16 |
 | Links to other nodes | 15 |
 
-No one of these is worth more than a quarter. Twice the rate would take moving write-back and the guest's socket to other threads, and one record for several small writes. None of those has been tried.
+No one of these is worth more than a quarter. Twice the rate would take moving write-back and the guest's socket to other threads, and one record for several small writes. None of those has been tried. [Giving its sends to other threads](one-buffer.md#what-went-wrong) has, and gained nothing.

@@ -6,7 +6,7 @@ switching to it, and the cipher was 2%. An I/O made 8 switches. A large append w
 ## What was chosen
 
 - **Run to completion.** Each thread has its own dedicated connections, for bulk too. Only the shared connections are still on workers, so that more threads don't mean more sockets to each of 600 peers.
-- **Offload only when saturated** (`os/offload.rs`). A thread that hasn't slept for 300 µs lends a connection's sending half, with up to 1.25 MiB, to one pool for the whole process. Order is kept, and a busy thread needs no waking for the result.
+- **Offload only when saturated** (`event-loop/offload.rs`). A thread that hasn't slept for 300 µs lends a connection's sending half, with up to 1.25 MiB, to one pool for the whole process. Order is kept, and a busy thread needs no waking for the result.
 - **tmpfs without io_uring,** which wakes a thread of its own for every call there. The event loop makes the call itself, unless another thread may hold the file's lock. **This gains nothing on a real drive.**
 - **TLS records in place** (`os/peer/record.rs`). Rustls makes the handshake and derives every key, through the interface that it has for the kernel's TLS. The wire is still TLS 1.3, and the tests talk to rustls's own record layer.
   Larger records of our own were only thought about: they would give that check up, for the cipher's set-up of each 16 KiB.
