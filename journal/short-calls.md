@@ -34,6 +34,8 @@ Runs in turn differed by 20%. **So the clusters that are compared ran at the sam
 
 Gathering gains nothing here, since the mix's requests come either in one disk's bursts, which share messages already, or too far apart to meet.
 
+**Against c533d1cd,** with stamps, gathered gateway threads and single-buffer blocks too, and an ordinary release build: the mix takes 256 and 248 µs against 286 and 283, which is **0.89**. Recorded guests take 389, 426 and 446 against 426, 471 and 487, which is **0.91**. The target was 0.6, so it is missed.
+
 ## What bounds it
 
 A profile with all of these, and with the same release's other changes, has 280 µs:
@@ -72,9 +74,14 @@ The limit of two was meant to gather records. But a keeper gathers them into fra
 
 Frames are 57% of the wait, and a third of that is the frame before. The two ways are a third: copying and encrypting bursts for one keeper after another, and waking up.
 
+## Checking it
+
+- `log/tests/short_path.rs` has replies on each side of the 200 ms, timeouts, lost calls, errors and a barred sender. `os/tests/peers.rs` has full lanes, withdrawn calls and broken connections, over real sockets.
+- Five trials of the audit passed, with 1.8 million requests and 60 faults: `limp`, `detour`, `boomerang`, `upgrade` from c533d1cd, and `limp` with the keeper's thread shared. That is all the testing that the switch has had, and its effect on six hosts wasn't measured.
+
 ## Wrong guesses
 
 - That tasks, timers and futures were most of a call. They were a few of its hundreds of functions.
-- That the allocator's 20 µs were mimalloc's habit of going through a page's cold blocks. Half went, but even the last block freed has left the cache by the next wake-up, and the misses moved to whoever touches it first.
+- That the allocator's 20 µs were mimalloc's habit of going through a page's cold blocks. A third went, but even the last block freed has left the cache by the next wake-up, and the misses moved to whoever touches it first.
 - That `perf record -p` measures what runs. Its timer follows each thread onto its core, which in a VM added about 60 µs to an I/O. `perf record -C` doesn't.
 - That bulk on a shared connection or thread held commits up. Admission was 1% of the wait, and busy keepers have connections of their own.
