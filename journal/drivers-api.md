@@ -52,3 +52,7 @@ The first design had only `take_over`. Reading Proxmox's HA showed the need for 
 A script kills a clone's maker at 24 moments.
 
 In the first 200 seeds no answer was wrong. Seeds 73 and 107 did too little work: with room for one disk in a shard, the tenant's own copy kept its deleted source there, and it could never make another. The refusal was right, so a tenant now gives its copy up in that case.
+
+Seed 70 later failed with a clone that was superseded after 21 s of full drives. A clone must wait for its snapshot to be stored, so its first try had been refused for lack of room, unheard. Tenants already allowed exactly that for a clone of a snapshot, and the new deed now shares the rule.
+
+With that, seeds 0 to 255 pass.

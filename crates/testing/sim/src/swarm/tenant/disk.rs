@@ -8,7 +8,7 @@ use kelpie_node::Node;
 use kelpie_node_api::{Control, DiskCommand, Exports, Refusal};
 
 use super::{Snapshot, Tenant};
-use crate::judge::{History, Image};
+use crate::judge::{History, Image, Tick};
 use crate::swarm::commands::{Commands, Outcome};
 use crate::swarm::plan::FIRST_SIZE;
 
@@ -56,12 +56,7 @@ impl Tenant {
         let (began, name_changes) = (self.stage.tick(), parent.name_changes.get());
         match self.commands.run(command).await {
             Outcome::Done => Some(Disk::clone_of(parent)),
-            Outcome::Refused(Refusal::NoRoomForSnapshot)
-            | Outcome::RefusedOnRepeat(Refusal::NoRoomForSnapshot | Refusal::Superseded)
-                if self.stage.full_until.get() > began =>
-            {
-                None
-            }
+            outcome if self.lacked_room(&outcome, began) => None,
             Outcome::Unavailable => None,
             Outcome::Refused(refusal) | Outcome::RefusedOnRepeat(refusal) if self.is_at_a_limit(&refusal) => {
                 None
@@ -74,6 +69,16 @@ impl Tenant {
             }
             refused => panic!("wrong answer: {}: cloning gave {refused:?}", self.name),
         }
+    }
+
+    /// Whether full drives explain the refusal of a clone, or that of another try which has superseded it.
+    pub(super) fn lacked_room(&self, outcome: &Outcome, began: Tick) -> bool {
+        self.stage.full_until.get() > began
+            && matches!(
+                outcome,
+                Outcome::Refused(Refusal::NoRoomForSnapshot)
+                    | Outcome::RefusedOnRepeat(Refusal::NoRoomForSnapshot | Refusal::Superseded)
+            )
     }
 
     /// Whether it is a final refusal that only low limits explain. A command is superseded if another try of it met one.

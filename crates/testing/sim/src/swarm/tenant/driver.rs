@@ -59,6 +59,7 @@ impl Tenant {
         let has_low_limits = self.stage.plan.layout.bounds != Bounds::STANDARD;
         match &outcome {
             Outcome::Done | Outcome::Unavailable => {}
+            _ if self.lacked_room(&outcome, issued) => {}
             Outcome::Refused(refusal) | Outcome::RefusedOnRepeat(refusal)
                 if self.is_at_a_limit(refusal)
                     || has_low_limits && matches!(refusal, Refusal::TooManySnapshots { .. }) => {}
