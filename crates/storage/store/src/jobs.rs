@@ -13,6 +13,35 @@ use crate::{ReadError, WriteError};
 pub const BATCH_BYTES_MAX: usize = 4 << 20;
 pub const BATCH_JOBS_MAX: usize = 512;
 
+/// Fills are left out of at most this many batches in a row.
+const FILLS_PASSED_OVER_MAX: u32 = 3;
+/// For so many batches after the last with write-back, fills go this much at a time, since more may come.
+const WRITE_BACK_MEMORY: u32 = 16;
+const FILL_BYTES_BESIDE_WRITE_BACK: usize = 1 << 20;
+/// A batch with this much write-back shows that it is falling behind.
+const WRITE_BACK_BACKLOG: usize = 1 << 20;
+
+/// Write-back goes before other copies' fills. Guests wait for memory if it falls behind, and a repair has no end of them.
+#[derive(Default)]
+pub struct Turns {
+    fills_passed_over: u32,
+    expects_write_back_for: u32,
+}
+
+impl Turns {
+    /// A batch takes no more fills once it has this many bytes of them.
+    fn fill_bytes(&mut self, has_write_back: bool) -> usize {
+        self.expects_write_back_for =
+            if has_write_back { WRITE_BACK_MEMORY } else { self.expects_write_back_for.saturating_sub(1) };
+        if has_write_back && self.fills_passed_over < FILLS_PASSED_OVER_MAX {
+            self.fills_passed_over += 1;
+            return 0;
+        }
+        self.fills_passed_over = 0;
+        if self.expects_write_back_for > 0 { FILL_BYTES_BESIDE_WRITE_BACK } else { BATCH_BYTES_MAX }
+    }
+}
+
 #[derive(Default)]
 pub struct Jobs {
     pub merges: Vec<Merge>,
@@ -23,14 +52,19 @@ pub struct Jobs {
 
 impl Jobs {
     /// Takes jobs in order, but for those that must wait for a later batch.
-    pub fn gather(shared: &Shared) -> Self {
+    pub fn gather(shared: &Shared, turns: &mut Turns) -> Self {
         let (mut queue, index) = (shared.jobs.borrow_mut(), shared.index.borrow());
         let (mut jobs, mut waiting, mut bytes) = (Self::default(), VecDeque::new(), 0);
         // Every job is planned against the map from before the batch, so only merges can share a copy.
         let (mut merged, mut amended) = (Set::default(), Set::default());
+        let is_write_back = |job: &Job| matches!(job, Job::Merge(merge) if !merge.is_fill);
+        let (fill_bytes_max, mut fill_bytes) = (turns.fill_bytes(queue.iter().any(is_write_back)), 0);
         for _ in 0..BATCH_JOBS_MAX {
             match queue.pop_front_if(|_| bytes < BATCH_BYTES_MAX) {
                 None => break,
+                Some(Job::Merge(fill)) if fill.is_fill && fill_bytes >= fill_bytes_max => {
+                    waiting.push_back(Job::Merge(fill))
+                }
                 Some(Job::Merge(merge)) => {
                     let objects = merge.watches.iter().filter(|w| !w.is_interrupted()).map(|w| w.object);
                     let before = jobs.in_the_way.len();
@@ -39,7 +73,9 @@ impl Jobs {
                         waiting.push_back(Job::Merge(merge));
                     } else {
                         merged.extend(objects);
-                        bytes += merge.weight();
+                        let weight = merge.weight();
+                        bytes += weight;
+                        fill_bytes += if merge.is_fill { weight } else { 0 };
                         jobs.merges.push(merge);
                     }
                 }
@@ -53,6 +89,7 @@ impl Jobs {
             }
         }
         waiting.into_iter().rev().for_each(|job| queue.push_front(job));
+        shared.data.precedence.set_behind(bytes - fill_bytes >= WRITE_BACK_BACKLOG);
         merged.extend(amended);
         shared.claimed.replace(merged);
         jobs

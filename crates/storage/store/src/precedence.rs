@@ -2,7 +2,7 @@
 //!
 //! A drive serves what it has been given more or less in order, so a guest's read or staged write waits for all the
 //! background work that is in it. While guests are about, that work therefore goes a little at a time. It is never
-//! stopped, and a transfer that has been held back for long goes on at full depth.
+//! stopped, and goes at full depth once it has been held back for long, or write-back has a backlog.
 
 use std::cell::Cell;
 use std::time::Duration;
@@ -44,16 +44,22 @@ pub enum Waiter {
 pub struct Precedence {
     rt: Rt,
     guests_until: Cell<Instant>,
+    is_behind: Cell<bool>,
     last_stall: Cell<Option<Instant>>,
 }
 
 impl Precedence {
     pub fn new(rt: Rt) -> Self {
-        Self { rt, guests_until: Cell::default(), last_stall: Cell::default() }
+        Self { rt, guests_until: Cell::default(), is_behind: Cell::default(), last_stall: Cell::default() }
     }
 
     pub fn note_guest(&self) {
         self.guests_until.set(self.rt.now() + GUEST_MEMORY);
+    }
+
+    /// Says whether the writer's present batch has a backlog of write-back.
+    pub fn set_behind(&self, is_behind: bool) {
+        self.is_behind.set(is_behind);
     }
 
     /// For a read or write that has just ended.
@@ -75,7 +81,7 @@ impl Precedence {
             return Depth::FULL;
         }
         let now = self.rt.now();
-        match now < self.guests_until.get() && now - began < HELD_BACK_MAX {
+        match now < self.guests_until.get() && now - began < HELD_BACK_MAX && !self.is_behind.get() {
             true => Depth::BESIDE_GUESTS,
             false => Depth::FULL,
         }

@@ -8,7 +8,7 @@ use kelpie_types::ObjectId;
 
 use crate::batch::{Batch, WINDOW};
 use crate::flush;
-use crate::jobs::{Jobs, refuse_those_behind};
+use crate::jobs::{Jobs, Turns, refuse_those_behind};
 use crate::pages::{Full, PAGE};
 use crate::shared::Shared;
 use crate::space::Allocator;
@@ -26,6 +26,7 @@ pub struct Writer {
     shared: Rc<Shared>,
     allocator: Rc<Allocator>,
     pass: Option<Pass>,
+    turns: Turns,
     /// The copy whose edits leave memory next.
     next_relieved: ObjectId,
     /// Chores that found the drive full wait until then.
@@ -37,8 +38,8 @@ pub struct Writer {
 impl Writer {
     pub fn new(shared: Rc<Shared>, allocator: Rc<Allocator>) -> Self {
         let now = shared.rt.now();
-        let next_relieved = ObjectId::default();
-        Self { shared, allocator, pass: None, next_relieved, chores_resume: now, flushes_resume: now }
+        let (next_relieved, turns) = Default::default();
+        Self { shared, allocator, pass: None, turns, next_relieved, chores_resume: now, flushes_resume: now }
     }
 
     pub async fn run(mut self) {
@@ -124,7 +125,7 @@ impl Writer {
         let (shared, allocator) = (self.shared.clone(), self.allocator.clone());
         // Later staged writes will see what the jobs have claimed.
         shared.until_clear_of_staging().await;
-        let mut jobs = Jobs::gather(&shared);
+        let mut jobs = Jobs::gather(&shared, &mut self.turns);
         let mut in_the_way = std::mem::take(&mut jobs.in_the_way);
         let mut doomed = self.doomed(&mut in_the_way);
         let log_has_room = shared.log.top_up().await;

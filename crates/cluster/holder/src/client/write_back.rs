@@ -333,8 +333,10 @@ impl Round<'_> {
         let stored = peers.call(node, merge.with(Untimed(leisurely.max(MERGE_TIMEOUT_MIN)))).map(|reply| {
             reply.map_err(|_| Failure::Unanswered)?.map_err(Failure::Refused)?;
             stores.note_merged(node, began);
-            if let Some(room) = room.take() {
-                room.delivered(rt.now());
+            match room.take() {
+                Some(room) if (terms.urgency)() == Urgency::Guests => room.delivered_under_pressure(rt.now()),
+                Some(room) => room.delivered(rt.now()),
+                None => {}
             }
             Ok(())
         });

@@ -1,8 +1,10 @@
 //! How much of this node's own drive guests leave for recovery.
 //!
 //! A drive that is nearly full with guests' writes is tipped over by a little more, and their queue then
-//! grows for as long as the repair lasts. That shows in how long the drive takes over single operations. How long
-//! recovery's blocks take to store says little: they wait their turn behind write-back, however idle the drive is.
+//! grows for as long as the repair lasts. That shows in how long the drive takes over single operations, and in how
+//! long recovery's own blocks wait behind write-back.
+
+use std::time::Duration;
 
 use kelpie_env::Instant;
 
@@ -11,6 +13,8 @@ use super::pace::{RATE_UNMEASURED, RATE_WITH_GUESTS};
 /// The queue may be all the guests' own, so repair always keeps this much.
 const RATE_MIN: u64 = 10 << 20;
 const STEP_UP: u64 = 1 << 20;
+/// A store with room to spare takes a batch in a fraction of this.
+const STORING_TIME_MAX: Duration = Duration::from_millis(20);
 
 pub(super) struct Headroom {
     rate: u64,
@@ -31,7 +35,7 @@ impl Headroom {
 
     /// Notes that one batch of blocks has been stored. Those that waited through the same stall count once.
     pub fn record(&mut self, began: Instant, now: Instant, last_stall: Option<Instant>) {
-        if last_stall.is_none_or(|at| at < began) {
+        if now - began <= STORING_TIME_MAX && last_stall.is_none_or(|at| at < began) {
             self.rate = (self.rate + STEP_UP).min(RATE_WITH_GUESTS);
         } else if began >= self.last_cut {
             (self.rate, self.last_cut) = ((self.rate * 3 / 4).max(RATE_MIN), now);
@@ -41,15 +45,13 @@ impl Headroom {
 
 #[cfg(test)]
 mod tests {
-    use std::time::Duration;
-
     use super::*;
 
-    /// The rate in MiB/s after some rounds of eight batches that each take `ms`, and stall the drive if that is long.
+    /// The rate in MiB/s after some rounds of eight batches that each take `ms`.
     fn after(headroom: &mut Headroom, now: &mut Instant, rounds: u32, ms: u64) -> u64 {
         for _ in 0..rounds {
             let began = std::mem::replace(now, *now + Duration::from_millis(ms));
-            (0..8).for_each(|_| headroom.record(began, *now, (ms > 20).then_some(*now)));
+            (0..8).for_each(|_| headroom.record(began, *now, None));
         }
         headroom.rate() >> 20
     }
@@ -59,5 +61,8 @@ mod tests {
         let (mut headroom, mut now) = Default::default();
         assert_eq!([2, 80, 5].map(|ms| after(&mut headroom, &mut now, 40, ms)), [320, 10, 320]);
         assert_eq!(after(&mut headroom, &mut now, 1, 80), 240, "one stall counted several times");
+        let later = now + Duration::from_millis(16);
+        headroom.record(now, later, Some(later));
+        assert_eq!(headroom.rate() >> 20, 180, "a stall of the drive didn't count");
     }
 }

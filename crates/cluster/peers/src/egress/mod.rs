@@ -12,6 +12,7 @@ mod tests;
 mod window;
 
 use std::sync::{Arc, Mutex, MutexGuard};
+use std::time::Duration;
 
 use fair_queue::{FairQueue, Ticket};
 use kelpie_env::{Instant, Lane, Rt};
@@ -27,6 +28,8 @@ const WRITE_BACK_WINDOW_MIN: usize = 1 << 20;
 const WRITE_BACK_WINDOW_MAX: usize = 24 << 20;
 /// A merge goes to one holder, which may be this very host. So one quick merge says nothing of the way to the others.
 const WRITE_BACK_QUICK_RUN: u32 = 8;
+/// A holder's other work delays a merge by up to this much. A window that narrowed for that would only yield its share.
+const PRESSING_TOLERANCE: Duration = Duration::from_millis(100);
 
 /// What is to be sent.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -138,7 +141,16 @@ impl Permit {
 
     /// Ends a transfer that went well. One that met a failed holder says nothing of the queues, and is just dropped.
     pub fn delivered(self, now: Instant) {
-        let sample = Sample { bytes: self.bytes, ahead: self.ahead, took: now - self.sent_at };
+        self.end(now, Duration::ZERO)
+    }
+
+    /// The same for write-back that guests are about to wait for, which matters more than a short queue.
+    pub fn delivered_under_pressure(self, now: Instant) {
+        self.end(now, PRESSING_TOLERANCE)
+    }
+
+    fn end(self, now: Instant, tolerance: Duration) {
+        let sample = Sample { bytes: self.bytes, ahead: self.ahead, took: now - self.sent_at, tolerance };
         let room = &mut self.egress.lock().room;
         match self.class {
             // It has passed their queue, and so hasn't measured it.

@@ -33,6 +33,8 @@ pub(super) struct Sample {
     /// The bytes that were in flight when it began.
     pub ahead: usize,
     pub took: Duration,
+    /// Up to this long counts as no queue, whatever the base delay.
+    pub tolerance: Duration,
 }
 
 impl Window {
@@ -49,7 +51,7 @@ impl Window {
         self.min
     }
 
-    pub fn adapt(&mut self, Sample { bytes, ahead, took }: Sample) {
+    pub fn adapt(&mut self, Sample { bytes, ahead, took, tolerance }: Sample) {
         let class = ((bytes / SMALLEST_CLASS_BYTES).max(1).ilog2() as usize).min(SIZE_CLASSES - 1);
         let base = self.base_delays[class].get_or_insert(took);
         // Delay that even the narrowest window has isn't of this node's making. So when the way gets longer, the
@@ -64,7 +66,7 @@ impl Window {
             *base = took * DELAY_FACTOR;
         }
         let was_in_use = 2 * (ahead + bytes) >= self.width;
-        let width = match took <= (*base * DELAY_FACTOR).min(DELAY_MAX) {
+        let width = match took <= (*base * DELAY_FACTOR).max(tolerance).min(DELAY_MAX) {
             true if was_in_use => self.width + bytes / 2,
             true => self.width,
             false => self.width.saturating_sub(bytes / 2),
@@ -86,6 +88,7 @@ mod tests {
                 bytes: 256 << 10,
                 ahead: window.width(),
                 took: Duration::from_millis(600),
+                tolerance: Duration::ZERO,
             });
         }
         assert_eq!(window.width(), window.min());

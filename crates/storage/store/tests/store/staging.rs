@@ -225,3 +225,26 @@ fn long_staged_writes_that_overlap_are_whole_or_absent_and_leak_no_page() {
         rig.assert_empties();
     }
 }
+
+#[test]
+fn write_back_overtakes_a_backlog_of_fills_and_does_not_starve_it() {
+    let rig = Rig::new(0);
+    let fill = async |slot| {
+        let Change { object, coverage, blocks } = write(object(slot), 0..256, 1, 0);
+        rig.store.transfer(object).fill(coverage, blocks).await.unwrap()
+    };
+    let merge = |position| rig.store.merge(vec![write(object(0), [0], position, 0)], Space::Normal);
+    let write_back = async {
+        merge(1).await.unwrap();
+        let stored = rig.store.usage().objects;
+        assert!(stored <= 5, "it waited for {stored}");
+        let writer = async |first: u64| {
+            for position in (first..).step_by(4) {
+                merge(position).await.unwrap();
+                assert!(position < 1000, "the fills starve");
+            }
+        };
+        join_all((2..6).map(writer)).await;
+    };
+    rig.run(kelpie_env::race(async { drop(join_all((1..=24).map(fill)).await) }, write_back));
+}
