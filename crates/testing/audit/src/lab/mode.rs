@@ -46,6 +46,8 @@ pub enum Mode {
     Snapshots,
     /// The threads I/O engine, in place of io_uring
     Threads,
+    /// Guests' disks keep moving between their gateways' threads, which takes four cores
+    Restless,
 }
 
 impl Mode {
@@ -59,6 +61,7 @@ impl Mode {
             Mode::Staged => &[("KELPIE_STAGE_FROM", "16K"), ("KELPIE_STAGE_ABOVE", "0")],
             Mode::Unpolled => &[("KELPIE_POLLING", "off")],
             Mode::Threads => &[("KELPIE_IO_ENGINE", "threads")],
+            Mode::Restless => &[("KELPIE_BALANCING", "random")],
             _ => &[],
         }
     }
@@ -66,7 +69,7 @@ impl Mode {
     pub fn adjust(self, options: &mut Options) {
         let load = &mut options.load;
         match self {
-            Mode::Plain | Mode::Vhost | Mode::Staged | Mode::Threads => {}
+            Mode::Plain | Mode::Vhost | Mode::Staged | Mode::Threads | Mode::Restless => {}
             Mode::Deep => (load.depth, load.rate) = (384, 4000),
             Mode::Serial | Mode::Unpolled => (load.depth, load.rate) = (1, UNLIMITED_RATE),
             Mode::Hogs => (load.hogs, load.gateways, load.depth, load.rate) = (2, Some(2), 1, 200),
@@ -99,6 +102,7 @@ impl Mode {
             Mode::Staged | Mode::Bulk => &["kelpie_staged_bytes_total"],
             Mode::Clones => &["kelpie_cache_hits_total", "disk clone"],
             Mode::Hogs => &["kelpie_contended_steps_total"],
+            Mode::Restless => &["kelpie_relocations_total"],
             Mode::Drowsy => &["naps"],
             Mode::Reserved => &["disk attach", "disk detach"],
             Mode::Chores => &["disk import"],

@@ -54,6 +54,8 @@ pub enum Scenario {
     FourHosts,
     /// The nodes of reserved disks are restarted, paused or cut off, often in mid-migration
     Reservations,
+    /// Nodes are killed, paused or cut off, gateways among them, while disks keep moving between threads
+    Commotion,
     /// Every vhost-user relay is killed, often in mid-migration
     Relays,
     /// The packets of a VM's connection are held up until after it has closed it and tried again
@@ -155,6 +157,7 @@ impl Scenario {
         match self {
             Scenario::Medley | Scenario::Succession | Scenario::Upgrade | Scenario::Relays => Mode::Vhost,
             Scenario::Tide => Mode::Threads,
+            Scenario::Commotion => Mode::Restless,
             // On FUSE, io_uring would wait for a drive on the node's own thread.
             _ if self.needs_devices() => Mode::Threads,
             Scenario::Detour => Mode::Unpolled,
@@ -258,6 +261,12 @@ impl Nemesis<'_> {
                 self.succession(gateway[0], 2)
             }
             Scenario::Boomerang => self.boomerang(),
+            Scenario::Commotion => {
+                use Scenario::*;
+                let scenario =
+                    self.rng.choice([Kill, Pause, Gateway, Split, Keepers]).expect("there are some");
+                self.round(scenario)
+            }
             Scenario::Rebound => self.rebound(),
             Scenario::Ambush => self.ambush(),
             Scenario::Awakening => self.awakening(),
