@@ -10,8 +10,6 @@ use crate::vigil::ORIGIN;
 
 const PERIOD: Duration = Duration::from_millis(20);
 const ALLOWANCE: Duration = Duration::from_millis(10);
-/// A turn of the event loop that finds nothing to do takes a microsecond or two. The rest of a longer one was work.
-const IDLE_TURN_MAX: Duration = Duration::from_micros(10);
 
 static BUDGET: Budget = Budget(AtomicU64::new(0));
 
@@ -23,6 +21,7 @@ impl Budget {
     fn spend(&self, spent: Duration, now: Duration) -> bool {
         let [period, allowance, spent, now] = [PERIOD, ALLOWANCE, spent, now].map(|it| it.as_nanos() as u64);
         let start = now - now % period;
+        // What a thread that was preempted seems to have spent mustn't reach into later periods.
         let add = |total: u64| total.max((total.max(start) + spent).min(start + allowance));
         let (Ok(before) | Err(before)) = self.0.fetch_update(Relaxed, Relaxed, |total| Some(add(total)));
         add(before) < start + allowance
@@ -51,19 +50,14 @@ impl Spin {
 
     /// For each time that it would like to poll. Says whether it may.
     pub fn go_on(&mut self, now: Instant) -> bool {
-        let spent = self.since.map_or(Duration::ZERO, |since| (now - since).min(IDLE_TURN_MAX));
+        let spent = self.since.map_or(Duration::ZERO, |since| now - since);
         self.since = self.budget.spend(spent, now - *ORIGIN).then_some(now);
         self.since.is_some()
     }
 
     /// Says whether it was polling.
     pub fn stop(&mut self, now: Instant) -> bool {
-        let was_polling = self.since.is_some();
-        if was_polling {
-            self.go_on(now);
-            self.since = None;
-        }
-        was_polling
+        self.since.take().map(|since| self.budget.spend(now - since, now - *ORIGIN)).is_some()
     }
 }
 

@@ -119,10 +119,7 @@ mod tests {
         vigil.spin = Spin::apart();
         let polled = waits.filter(|&micros| {
             let polls = vigil.wait(now);
-            for _ in 0..micros / 2 {
-                now += Duration::from_micros(2);
-                vigil.wait(now);
-            }
+            now += Duration::from_micros(micros);
             assert!(!vigil.wait(now) || micros < 100, "it polls past its limit");
             vigil.end(now);
             polls
