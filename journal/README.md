@@ -97,6 +97,9 @@ Each has the problem, the options and their figures, what was chosen, and what w
 | [last-frames](last-frames.md) | telling an unwritten frame from a lost one: two ways, and what each costs |
 | [keeper-thread](keeper-thread.md) | moving the keeper to a thread without a stale answer; fewer zeros; three ideas that gained nothing |
 | [gateway-shards](gateway-shards.md) | a gateway on several threads, and what they must still share |
+| [one-thread](one-thread.md) | disks move between those threads, with no takeover, as their load calls for |
+| [guest-to-writer](guest-to-writer.md) | one dispatcher for all writers, and what bounds the gateway's CPU |
+| [polling](polling.md) | half a core for a node, and what that costs a lone guest |
 | [memory](memory.md) | two allocators and a slab |
 | [bounds](bounds.md) | cancelling calls, charging trims, and limits in the simulator |
 | [disk-state](disk-state.md) | one owner for a disk's state, a permit for each append, and what the simulator checks of it |

@@ -3,6 +3,8 @@
 **The problem.** One thread served all of a host's guests. Giving the gateway eight cores in place of two gave twenty busy disks 1.03 times the rate. On [six hosts](six-hosts.md) that thread was 88% busy
 on average, with over half of the cores idle, so every surge made a queue that all disks stood in.
 
+Guests' disks have since learnt to [move between threads](one-thread.md).
+
 ## What was built
 
 A node has several *shards*, each with its own `Gateway`, `Logs` and `Peers`. The first is on the node's thread. A disk belongs to one, so nothing in a disk's own code changed, and no protocol did.
