@@ -36,6 +36,12 @@ pub trait File {
     fn read(&self, offset: u64, length: usize) -> Local<'static, Result<Bytes, FileError>>;
     /// Reads what the drive holds, or will hold once a sync succeeds, and has the page cache forget anything else.
     fn read_uncached(&self, offset: u64, length: usize) -> Local<'static, Result<Bytes, FileError>>;
+    /// Has `fill` set every one of so many bytes, in memory that a write can take as it is.
+    fn lay_out(&self, length: usize, fill: &mut dyn FnMut(&mut [u8])) -> Bytes {
+        let mut bytes = vec![0; length];
+        fill(&mut bytes);
+        bytes.into()
+    }
     /// Writes `parts` end to end, growing the file if need be. Only their sum must be aligned.
     fn write(&self, offset: u64, parts: Vec<Bytes>) -> Local<'static, Result<(), FileError>>;
     /// A write that is durable when it ends. Earlier ones may not be,

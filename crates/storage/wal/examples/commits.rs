@@ -1,6 +1,6 @@
 //! Measures durable puts on a real drive, beside bare writes of the same size.
 //!
-//! `cargo run --release -p kelpie-wal --example commits -- EMPTY_FOLDER`
+//! `cargo run --release -p kelpie-wal --example commits -- EMPTY_FOLDER [--format-11]`
 
 use std::collections::VecDeque;
 use std::error::Error;
@@ -73,6 +73,9 @@ fn main() -> Result<(), Box<dyn Error>> {
         bare("bare, into written space", &*reserved).await?;
 
         let (wal, _) = Wal::open(rt, folder, marker).await?;
+        if std::env::args().nth(2).as_deref() != Some("--format-11") {
+            wal.begin_stamping();
+        }
         puts("4 KiB, depth 1, from empty", &wal, 4096, 1, 1000).await;
         puts("4 KiB, depth 1", &wal, 4096, 1, 1000).await;
         puts("4 KiB, depth 256", &wal, 4096, 256, 8000).await;

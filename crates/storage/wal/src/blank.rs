@@ -6,11 +6,11 @@
 
 use std::ops::Range;
 
-use bytes::{Bytes, BytesMut};
+use bytes::Bytes;
 use kelpie_env::{ALIGNMENT, File, FileError, Local};
 use kelpie_types::crc32c;
 
-use crate::layout::{Layout, PageWriter, SECTOR, has_stamp};
+use crate::layout::{Layout, SECTOR, fill_pages, has_stamp};
 use crate::manifest::Listing;
 
 const BLANK_MAGIC: &[u8; 8] = b"unwrit\n\n";
@@ -39,10 +39,9 @@ impl Blank {
             Layout::Blanked => ([*BLANK_MAGIC, (!listing.salt).to_le_bytes()].concat(), None),
             Layout::Stamped { last_lap } => (BLANK_MAGIC.to_vec(), Some(last_lap)),
         };
-        let mut buffer = BytesMut::new();
-        let mut page = PageWriter::new(&mut buffer, last_lap, ALIGNMENT);
-        page.put(&unit.repeat(layout.page_payload() / unit.len()));
-        Some(Self { page: page.finish(), last_lap })
+        let mut page = vec![0; ALIGNMENT];
+        fill_pages(&mut page, last_lap, std::iter::repeat_n(&unit[..], layout.page_payload() / unit.len()));
+        Some(Self { page: page.into(), last_lap })
     }
 
     fn is(&self, sector: &[u8]) -> bool {

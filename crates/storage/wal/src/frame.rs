@@ -12,13 +12,13 @@
 
 use std::ops::{Range, RangeInclusive};
 
-use bytes::{Buf, BufMut, Bytes, BytesMut};
+use bytes::{Buf, BufMut, Bytes};
 use kelpie_env::ALIGNMENT;
 use kelpie_types::{LogId, Position, codec, crc32c};
 use serde::{Deserialize, Serialize};
 
 use crate::Key;
-use crate::layout::{Layout, PageWriter};
+use crate::layout::{Layout, fill_pages};
 
 /// Bodies are cut into parts, so that any body fits in small segments and can be moved bit by bit.
 pub const PART_SIZE_MAX: usize = 64 << 10;
@@ -124,14 +124,14 @@ pub struct Lap {
 }
 
 impl Frame {
-    /// Lays a frame out at `offset`, and gives what to write there, which is taken from `buffer`.
+    /// Lays a frame out at `offset`, and gives what to write there. `lay_out` is its [file's](kelpie_env::File::lay_out).
     pub fn encode(
         Lap { salt, layout }: Lap,
         id: FrameId,
         offset: u64,
         records: Vec<Record>,
         bodies: &[Bytes],
-        buffer: &mut BytesMut,
+        lay_out: impl FnOnce(usize, &mut dyn FnMut(&mut [u8])) -> Bytes,
     ) -> (Self, Bytes) {
         static ZEROS: [u8; ALIGNMENT] = [0; ALIGNMENT];
         let table = codec::encode(&records);
@@ -142,16 +142,14 @@ impl Frame {
             Header { id, length: length as usize, table_length: table.len(), table_checksum: crc32c(&table) };
         let header = header.encode(salt);
 
-        let mut pages = PageWriter::new(buffer, layout.is_stamped().then_some(salt), length as usize);
-        pages.put(&header);
-        pages.put(&table);
-        bodies.iter().for_each(|body| pages.put(body));
-        pages.put(&ZEROS[..(layout.capacity(length) - unpadded) as usize]);
-        pages.put(&table);
-        pages.put(&header);
+        let padding = &ZEROS[..(layout.capacity(length) - unpadded) as usize];
+        let pages = lay_out(length as usize, &mut |pages| {
+            let payload = [&header[..], &table].into_iter().chain(bodies.iter().map(|body| &body[..]));
+            fill_pages(pages, layout.is_stamped().then_some(salt), payload.chain([padding, &table, &header]));
+        });
 
         let bodies_offset = layout.capacity(offset) + front_length as u64;
-        (Self { id, extent: offset..offset + length, bodies_offset, records }, pages.finish())
+        (Self { id, extent: offset..offset + length, bodies_offset, records }, pages)
     }
 
     /// The first frame at or after `from` that has a readable header and table at either end.
@@ -282,7 +280,12 @@ mod tests {
     const LAYOUTS: [Layout; 2] = [Layout::Blanked, Layout::Stamped { last_lap: 3 }];
 
     fn pages(lap: Lap, serial: u64, offset: u64, record: Record) -> Bytes {
-        Frame::encode(lap, FrameId { serial, nonce: 9 }, offset, vec![record], &[], &mut BytesMut::new()).1
+        let lay_out = |length, fill: &mut dyn FnMut(&mut [u8])| {
+            let mut pages = vec![0xff; length];
+            fill(&mut pages);
+            pages.into()
+        };
+        Frame::encode(lap, FrameId { serial, nonce: 9 }, offset, vec![record], &[], lay_out).1
     }
 
     #[test]

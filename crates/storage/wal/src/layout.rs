@@ -10,7 +10,7 @@
 
 use std::ops::Range;
 
-use bytes::{BufMut, Bytes, BytesMut};
+use bytes::Bytes;
 use kelpie_env::ALIGNMENT;
 
 /// A power cut keeps or loses this much of a write at a time.
@@ -63,38 +63,23 @@ pub fn has_stamp(sector: &[u8], salt: u64) -> bool {
     sector.ends_with(&salt.to_le_bytes())
 }
 
-/// Lays a payload out in pages. They are aligned in memory too, so this is the only copy on the way to the drive.
-pub struct PageWriter<'a> {
-    buffer: &'a mut BytesMut,
-    stamp: Option<[u8; STAMP_SIZE]>,
-}
-
-impl<'a> PageWriter<'a> {
-    /// `buffer` is used again if its last pages have been dropped.
-    pub fn new(buffer: &'a mut BytesMut, stamp: Option<u64>, length: usize) -> Self {
-        if !buffer.try_reclaim(length + ALIGNMENT) {
-            *buffer = BytesMut::with_capacity(length + ALIGNMENT);
-        }
-        let misalignment = buffer.as_ptr().addr().wrapping_neg() % ALIGNMENT;
-        buffer.put_bytes(0, misalignment);
-        drop(buffer.split());
-        Self { buffer, stamp: stamp.map(u64::to_le_bytes) }
-    }
-
-    pub fn put(&mut self, mut bytes: &[u8]) {
-        if let Some(stamp) = &self.stamp {
-            while let Some(piece) = bytes.split_off(..SECTOR_PAYLOAD - self.buffer.len() % SECTOR) {
-                self.buffer.extend_from_slice(piece);
-                self.buffer.extend_from_slice(stamp);
+/// Lays a payload out in pages, with a stamp in each sector if there is one.
+pub fn fill_pages<'a>(pages: &mut [u8], stamp: Option<u64>, payload: impl IntoIterator<Item = &'a [u8]>) {
+    let mut filled = 0;
+    for mut bytes in payload {
+        if let Some(stamp) = stamp {
+            while let Some(piece) = bytes.split_off(..SECTOR_PAYLOAD - filled % SECTOR) {
+                let (rest_of_payload, end) =
+                    pages[filled..][..piece.len() + STAMP_SIZE].split_at_mut(piece.len());
+                rest_of_payload.copy_from_slice(piece);
+                end.copy_from_slice(&stamp.to_le_bytes());
+                filled += piece.len() + STAMP_SIZE;
             }
         }
-        self.buffer.extend_from_slice(bytes);
+        pages[filled..][..bytes.len()].copy_from_slice(bytes);
+        filled += bytes.len();
     }
-
-    pub fn finish(self) -> Bytes {
-        assert!(self.buffer.len().is_multiple_of(ALIGNMENT), "the payload must fill its last page");
-        self.buffer.split().freeze()
-    }
+    assert_eq!(filled, pages.len(), "the payload must fill its pages, which have somebody else's bytes");
 }
 
 #[cfg(test)]
@@ -103,15 +88,13 @@ mod tests {
 
     #[test]
     fn a_payload_comes_back_however_it_was_cut_and_every_sector_is_stamped() {
-        let (layout, mut buffer) = (Layout::Stamped { last_lap: 1 }, BytesMut::new());
+        let layout = Layout::Stamped { last_lap: 1 };
         let payload = Vec::from_iter((0..3 * layout.page_payload()).map(|at| (at % 251) as u8));
         for piece in [1, 503, 504, 505, 512, 4032, 5000, payload.len()] {
-            let mut writer = PageWriter::new(&mut buffer, Some(7), 3 * ALIGNMENT);
-            payload.chunks(piece).for_each(|piece| writer.put(piece));
-            let pages = writer.finish();
-            assert_eq!((pages.as_ptr().addr() % ALIGNMENT, pages.len()), (0, 3 * ALIGNMENT));
+            let mut pages = vec![0; 3 * ALIGNMENT];
+            fill_pages(&mut pages, Some(7), payload.chunks(piece));
             assert!(pages.chunks(SECTOR).all(|sector| has_stamp(sector, 7)));
-            assert!(layout.payload(pages) == payload);
+            assert!(layout.payload(pages.into()) == payload);
         }
         assert_eq!(layout.pages(4031..4033), 0..8192);
         assert_eq!(layout.pages(4032..8064), 4096..8192);

@@ -3,7 +3,7 @@
 use std::rc::Rc;
 use std::time::Duration;
 
-use bytes::{Bytes, BytesMut};
+use bytes::Bytes;
 use kelpie_env::sabotage::{Rule, broken};
 
 use crate::frame::{FRAME_OVERHEAD_MAX, Frame, FrameId, Record};
@@ -28,15 +28,7 @@ struct Commit {
     pages: Bytes,
 }
 
-/// Memory that one frame leaves to the next.
-#[derive(Default)]
-struct Scratch {
-    bodies: Vec<Bytes>,
-    pages: BytesMut,
-}
-
 pub async fn run(shared: Rc<Shared>) {
-    let mut scratch = Scratch::default();
     let has_queued = || (shared.state.borrow().queue.cost() > 0).then_some(());
     loop {
         if has_queued().is_none() {
@@ -47,7 +39,7 @@ pub async fn run(shared: Rc<Shared>) {
             }
             let _ = shared.rt.timeout(RIDE_WAIT, shared.work_queued.until(has_queued)).await;
         }
-        let commit = begin(&shared, &mut scratch);
+        let commit = begin(&shared);
         if let Some(commit) = commit {
             shared.state.borrow_mut().writing_since = Some(shared.rt.now());
             let write = || write(&shared.state.borrow(), &commit);
@@ -72,7 +64,7 @@ fn open_next_segment(shared: &Shared, state: &mut State) {
     shared.upkeep_due.notify();
 }
 
-fn begin(shared: &Shared, scratch: &mut Scratch) -> Option<Commit> {
+fn begin(shared: &Shared) -> Option<Commit> {
     let state = &mut *shared.state.borrow_mut();
     if state.is_era_unsaved() {
         return None;
@@ -84,7 +76,7 @@ fn begin(shared: &Shared, scratch: &mut Scratch) -> Option<Commit> {
     loop {
         let is_urgent =
             !state.moves.is_empty() && (only_moves || space::is_short(state, shared.folder.free_space()));
-        if let Some(commit) = fill_frame(state, scratch, shared.nonce, is_urgent, only_moves) {
+        if let Some(commit) = fill_frame(state, shared.nonce, is_urgent, only_moves) {
             if space::is_outrun(state) {
                 shared.upkeep_due.notify();
             }
@@ -99,17 +91,11 @@ fn begin(shared: &Shared, scratch: &mut Scratch) -> Option<Commit> {
 }
 
 /// Lays out as much as fits in the open segment, unless nothing does.
-fn fill_frame(
-    state: &mut State,
-    scratch: &mut Scratch,
-    nonce: u64,
-    moves_are_urgent: bool,
-    only_moves: bool,
-) -> Option<Commit> {
+fn fill_frame(state: &mut State, nonce: u64, moves_are_urgent: bool, only_moves: bool) -> Option<Commit> {
     let open = &state.index.segments[state.index.closed];
     let room = open.unfilled().min(open.layout.capacity(FRAME_SIZE_MAX)).saturating_sub(FRAME_OVERHEAD_MAX);
     let fair_share = state.queue.cost().clamp(MOVES_PER_FRAME, FRAME_SIZE_MAX / 2);
-    let mut items = (Vec::new(), std::mem::take(&mut scratch.bodies));
+    let mut items = (Vec::new(), Vec::new());
     // Moves go first: they are checked against the index, which knows nothing of the queued records.
     let moved_cost =
         take_moves(state, if moves_are_urgent { room } else { room.min(fair_share) }, &mut items);
@@ -122,16 +108,15 @@ fn fill_frame(
         queued_cost += record.cost();
         items.extend([(record, bytes)]);
     }
-    let records;
-    (records, scratch.bodies) = items;
+    let (records, bodies) = items;
     if records.is_empty() {
         return None;
     }
     let open = &state.index.segments[state.index.closed];
     let id = FrameId { serial: state.next_serial, nonce };
-    let (frame, pages) =
-        Frame::encode(open.lap(), id, open.filled, records, &scratch.bodies, &mut scratch.pages);
-    scratch.bodies.clear();
+    let (frame, pages) = Frame::encode(open.lap(), id, open.filled, records, &bodies, |length, fill| {
+        open.file.lay_out(length, fill)
+    });
     Some(Commit { frame, queued, queued_cost, moved_cost, pages })
 }
 

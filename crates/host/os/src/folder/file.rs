@@ -10,6 +10,7 @@ use bytes::Bytes;
 use futures::FutureExt;
 use kelpie_env::{ALIGNMENT, File, FileError, Local};
 
+use super::aligned::Aligned;
 use super::pool::Pool;
 use super::ring::Ring;
 use super::stored::Stored;
@@ -149,6 +150,12 @@ impl File for DataFile {
             None if self.stored.is_in_memory => self.read(offset, length),
             None => self.run(move |stored| stored.read_uncached(offset, length)),
         }
+    }
+
+    fn lay_out(&self, length: usize, fill: &mut dyn FnMut(&mut [u8])) -> Bytes {
+        let mut buffer = Aligned::new(length);
+        fill(&mut buffer);
+        Bytes::from_owner(buffer)
     }
 
     fn write(&self, offset: u64, parts: Vec<Bytes>) -> Outcome<()> {
