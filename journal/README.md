@@ -94,6 +94,7 @@ Each has the problem, the options and their figures, what was chosen, and what w
 | [runtime](runtime.md), [io-engine](io-engine.md) | the event loop, connections and file I/O |
 | [threads](threads.md) | four ways of spreading a node over threads, and the end of the throttle |
 | [taking-turns](taking-turns.md) | why an overloaded gateway starved its busiest disks, and nine trials of sharing its thread |
+| [ring](ring.md) | writing each byte of the log once, and why a lone write is no quicker |
 | [last-frames](last-frames.md) | telling an unwritten frame from a lost one: two ways, and what each costs |
 | [keeper-thread](keeper-thread.md) | moving the keeper to a thread without a stale answer; fewer zeros; three ideas that gained nothing |
 | [gateway-shards](gateway-shards.md) | a gateway on several threads, and what they must still share |

@@ -21,7 +21,7 @@ full drive, and never pass damage off as a torn tail. The code is `crates/storag
 
 Only thought about, not built: cleaning the emptiest segment first (less copying, but removals must then be
 tracked); one ring file (can't shrink); a stamp in every sector (tells torn from damaged exactly, but every
-body has to be copied to make room for the stamps).
+body has to be copied to make room for the stamps). Those stamps [came later](ring.md).
 
 ## Measured
 
