@@ -41,7 +41,8 @@ libfuzzer_sys::fuzz_target!(|messages: Vec<Message>| {
     }
     for Message { kind, example, splices } in messages {
         // A kind that the work didn't use borrows another's envelope and body.
-        let kind = kind % 64;
+        let is_of_runs = [Kind::StageRuns as u8, Kind::ReadRuns as u8].contains(&kind);
+        let kind = if is_of_runs { kind } else { kind % 64 };
         let examples = by_kind.range(..=kind).next_back().expect("membership is kind 0").1;
         let (node, request) = &examples[examples.len() - 1 - usize::from(example) % examples.len()];
         let (envelope, body) = request.split_at(envelope_length(request));
