@@ -15,6 +15,7 @@ Each has the problem, the options and their figures, what was chosen, and what w
 | [the rule of a tenth](rule-of-a-tenth.md) | a restart may lack fewer hosts than `accept-loss` must leave |
 | [resuming](resuming.md) | going on after a power cut without the hosts that stay away |
 | [where-logs-live](where-logs-live.md) | following the gateway against hashing; shared appends; 67 takeovers at once |
+| [opening-disks](opening-disks.md) | the gateway takes an idle log itself, and 72 calls become 24 |
 | [reads-without-leases](reads-without-leases.md) | each read asks the keepers, since a clock can stop |
 | [resting-leases](resting-leases.md) | idle disks cost no messages, and overload makes no more work |
 | [hedging-and-delay](hedging-and-delay.md) | how many keepers to ask, and when to write back |
@@ -22,6 +23,7 @@ Each has the problem, the options and their figures, what was chosen, and what w
 
 | Objects and snapshots | |
 |---|---|
+| [disk-layout](disk-layout.md) | 32 partitions for each 100 GiB; what that does to losses, balance, deleting and repair |
 | [snapshots](snapshots.md) | versions of blocks and layers of objects, with no copying |
 | [deleting-snapshots](deleting-snapshots.md) | proofs for a range of the log, and the tree of snapshots |
 | [inode-patches](inode-patches.md) | patches in the checkpoint against small pages; the fold's CPU; the inode cache |
