@@ -78,8 +78,11 @@ fn an_emptied_hosts_data_survives_its_other_two_holders_before_that_host_has_fil
         cluster.revive(&doomed[..1]);
         cluster.spawn(doomed[1]);
         let advice = format!("in the old folders of: n{}.", doomed[1]);
-        cluster.await_status("the third to wait", |status| status["problems"].to_string().contains(&advice));
-        cluster.run(&format!("member remove n{} --yes", doomed[1]));
+        // The one that waits may be the first node, and can speak only for itself.
+        let member = cluster.other_than(&holders);
+        let status = || cluster.try_via(member, "status").stdout;
+        until("the third to wait", status, |status| status.contains(&advice));
+        cluster.via(member, &format!("member remove n{} --yes", doomed[1]));
         until("it to join", || cluster.metric(doomed[1], "joined"), |&joined| joined == 1);
         cluster.assert_heals(&[("vm", &image)]);
         cluster.await_three_copies_and_no_more();
