@@ -18,6 +18,7 @@ One test that fails once in fifty runs makes CI useless, and running the suite a
 | those that use `cache_a_write` | A new log lacked its slowest keeper, which the test then chose as its gateway | sleeps | they wait for five keepers |
 | `a_paused_node_serves_its_vm_no_more_once_a_namesake_has` | The replaced node stopped, as it should, and was taken to have crashed | sleeps | it waits for that, and checks the status |
 | `a_guest_that_left_while_its_node_was_away_...`, and `bench` over vhost-user | A folder's socket refuses a client until it has seen the last one leave | sleeps | they wait for it to be free |
+| `bytes_that_the_drive_has_damaged_are_not_given_back`, under `cargo test` | Other tests in its process took all the spools' threads, so its paused clock ran on to the timeout | running them together: 139 of 150 runs failed | they take turns, and none of 150 did |
 | `a_hole_that_is_slow_to_be_punched_...` | The punch was over too soon to show bug 178 | stops | eight threads starve it, not two |
 | `a_guest_that_is_left_paused_after_its_migration_...` | A forced detach could come before the hand-over | reading | it waits for the hand-over |
 | all that freeze a node | Its other threads run on for a moment after SIGSTOP | reading | `freeze` waits |

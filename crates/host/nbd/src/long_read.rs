@@ -123,6 +123,7 @@ mod tests {
 
     #[tokio::test(start_paused = true)]
     async fn bytes_that_the_drive_has_damaged_are_not_given_back() {
+        let _alone = crate::spool::ONE_TEST_AT_A_TIME.lock().await;
         let folder = tempfile::tempdir().unwrap();
         let directory = SpoolDirectory { path: folder.path().into(), free_space_min: 0 };
         let spooled = ReadSpools::new(Some(directory), Budget::new(1 << 20)).begin(&(4096..13_000)).unwrap();

@@ -35,6 +35,9 @@ const PAGE_AGE_MAX: Duration = Duration::from_millis(250);
 /// A job keeps its thread for as long as the drive hangs. Each event loop has only 32, and needs some to let VMs in
 /// and to look names up.
 static THREADS: Semaphore = Semaphore::const_new(16);
+/// Some tests take all of those, and the paused clock of another in the same process would then run on to its timeout.
+#[cfg(test)]
+pub(crate) static ONE_TEST_AT_A_TIME: tokio::sync::Mutex<()> = tokio::sync::Mutex::const_new(());
 
 /// Runs a job that uses a spool's file. It goes on without its handle, so that a file is never closed on this thread.
 ///
@@ -271,6 +274,7 @@ mod tests {
     #[test]
     fn the_threads_of_jobs_allocate_no_buffers() {
         const LENGTH: usize = 30_000;
+        let _alone = ONE_TEST_AT_A_TIME.blocking_lock();
         let folder = tempfile::tempdir().unwrap();
         let directory = SpoolDirectory { path: folder.path().into(), free_space_min: 0 };
         let (budget, bytes) = (Budget::new(64 << 20), Bytes::from(vec![7; LENGTH]));
@@ -309,6 +313,7 @@ mod tests {
 
     /// The seconds after which the reading of a page is given up, unless it is read.
     async fn given_up_after(age: u64, hang: u64) -> Option<u64> {
+        let _alone = ONE_TEST_AT_A_TIME.lock().await;
         let directory = SpoolDirectory { free_space_min: 0, ..SpoolDirectory::new(&std::env::temp_dir()) };
         let mut spool = Spool::new(Some(directory), Account::new(Budget::new(1 << 30)));
         spool.push(b"requests", CHUNK_SIZE_MAX, Instant::now());
@@ -347,6 +352,7 @@ mod tests {
     /// Bug 2493.
     #[test]
     fn files_on_a_hung_drive_leave_threads_for_other_work() {
+        let _alone = ONE_TEST_AT_A_TIME.blocking_lock();
         let mut runtime = tokio::runtime::Builder::new_current_thread();
         let runtime = runtime.enable_time().max_blocking_threads(32).build().unwrap();
         let drive = Arc::new(RwLock::new(()));
