@@ -99,8 +99,11 @@ fn a_round_that_is_overdue_is_a_warning_until_it_ends() {
 /// Otherwise the homes would hand it back and forth, each before its own audit could free it.
 #[test]
 fn garbage_that_one_home_still_has_is_not_copied_back_to_the_others() {
-    for seed in 0..10 {
-        Cluster::simulate(seed, Layout { scrub_period: secs(30), ..Layout::of(5) }, async |cluster| {
+    let striped = Layout { scrub_period: secs(30), ..Layout::of(5) };
+    for (seed, layout) in
+        (0..10).flat_map(|seed| [(seed, striped.clone().scattered()), (seed, striped.clone())])
+    {
+        Cluster::simulate(seed, layout, async |cluster| {
             let guest = fill(&cluster, 200).await;
             administer(&cluster, ClusterCommand::ScrubRate { rate: None }).await;
             cluster.sleep(secs(30 + 2 * seed)).await;
@@ -113,9 +116,19 @@ fn garbage_that_one_home_still_has_is_not_copied_back_to_the_others() {
             cluster.sleep(secs(3)).await;
             cluster.halt_agreement(false);
             cluster.sleep(secs(60)).await;
-            for node in cluster.until_healthy(RECOVERY).await.nodes {
-                // What is left is the inode.
-                assert!(node.objects <= 3 && node.bytes_copied == 0, "seed {seed}: {node:?}");
+            let nodes = cluster.until_healthy(RECOVERY).await.nodes;
+            let disk = cluster.server(0).call(async |node| node.disk("disk").await).await.unwrap().unwrap();
+            let root =
+                kelpie_types::ObjectId::first_in(kelpie_types::DiskId(disk.id), kelpie_types::Slot::ROOT);
+            let view = cluster.server(0).call(async |node| node.view()).await.unwrap();
+            let homes_of_root =
+                Vec::from_iter(view.homes(root.partition()).iter().map(|&it| view.name_of(it)));
+            for node in nodes {
+                // What is left is the inode, whose root was stored while one node was cut off.
+                let has_missed_root =
+                    node.name == cluster.member(NODE).name && homes_of_root.contains(&node.name);
+                let missed = if has_missed_root { BLOCK as u64 } else { 0 };
+                assert!(node.objects <= 3 && node.bytes_copied <= missed, "seed {seed}: {node:?}");
             }
         });
     }

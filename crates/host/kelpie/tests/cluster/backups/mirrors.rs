@@ -394,7 +394,10 @@ fn a_mirror_whose_site_has_lost_blocks_is_sent_again() {
     second.await_five_keepers("vm");
     second.await_checkpoints();
     second.await_three_copies_and_no_more();
-    let lost = second.holders("vm", 0);
+    // The first slot shares its partition with a part of the map, whose loss the next tests are about.
+    let of_map = second.holders("vm", 0);
+    let mut of_data = (1..4).map(|slot| second.holders("vm", slot * OBJECT));
+    let lost = of_data.find(|nodes| nodes.iter().any(|node| !of_map.contains(node))).unwrap();
     second.destroy(&lost);
     let names = Vec::from_iter(lost.iter().map(|node| format!("n{node}"))).join(" ");
     until(
