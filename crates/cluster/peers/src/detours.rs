@@ -189,7 +189,8 @@ impl Peers {
             detours.record(node, &before, found);
             self.back_off(if may_be_dead { pause } else { PAUSE }).await;
             pause = if may_be_dead { (pause * 2).min(PAUSE_MAX) } else { PAUSE };
-            if way == Way::Listed && !locked(&detours.watched)[&node].missed {
+            // A broken link is watched even if no call has just failed, or the next watch would take the node for dead.
+            if way == Way::Listed && !is_broken && !locked(&detours.watched)[&node].missed {
                 break;
             }
         }

@@ -104,22 +104,30 @@ fn three_nodes_keep_writing_with_one_link_cut() {
 /// Bug 2605.
 #[test]
 fn writes_go_on_soon_after_the_only_way_round_a_cut_is_back() {
-    for absence in 6..20 {
-        Cluster::simulate(1, Layout::of(3), async |cluster| {
-            let guest = create(&cluster, "disk", 0).await;
-            cluster.world.cut(&cluster.machine(0), &cluster.machine(1));
-            write_block(&guest, 0, 1).await;
-            cluster.machine(2).set_isolated(true);
-            let outage = async {
-                cluster.sleep(secs(absence)).await;
-                cluster.machine(2).set_isolated(false);
-                cluster.rt().now()
-            };
-            let ((), back) = join(write_block(&guest, 0, 2), outage).await;
-            let wait = cluster.rt().now() - back;
-            assert!(wait < secs(4), "after {absence} s, the write waited {wait:?} more");
-        });
-    }
+    (6..20).for_each(|absence| write_across_the_relays_absence(1, absence));
+}
+
+fn write_across_the_relays_absence(seed: u64, absence: u64) {
+    Cluster::simulate(seed, Layout::of(3), async |cluster| {
+        let guest = create(&cluster, "disk", 0).await;
+        cluster.world.cut(&cluster.machine(0), &cluster.machine(1));
+        write_block(&guest, 0, 1).await;
+        cluster.machine(2).set_isolated(true);
+        let outage = async {
+            cluster.sleep(secs(absence)).await;
+            cluster.machine(2).set_isolated(false);
+            cluster.rt().now()
+        };
+        let ((), back) = join(write_block(&guest, 0, 2), outage).await;
+        let wait = cluster.rt().now() - back;
+        assert!(wait < secs(4), "after {absence} s, the write waited {wait:?} more");
+    });
+}
+
+/// Bug 3340. By then the gateway has lost its log, and its few calls can all be under way for longer than a search takes.
+#[test]
+fn a_broken_link_is_remembered_while_no_call_fails() {
+    (2..6).for_each(|seed| (15..20).for_each(|absence| write_across_the_relays_absence(seed, absence)));
 }
 
 #[test]
