@@ -752,6 +752,7 @@ Each bug that isn't fixed is among the [known issues](../../README.md#known-issu
 | [3270](3270-a-lost-call-fills-the-relay.md) | a lost call fills the only relay between two voters, and `confirm-voter` fails | fixed |
 | [3300](3300-a-full-btrfs-halts-nodes.md) | a full file system that copies on writing halts its node, at every start | fixed |
 | [3301](3301-no-start-with-no-room-to-overwrite.md) | a node can't start while another program has filled a file system that copies on writing | **open** |
+| [3302](3302-a-log-leaves-its-third-keeper-with-room.md) | after an evacuation, a log can move back to keepers that are full | **open** |
 | [3340](3340-broken-link-forgotten.md) | a link that is broken is forgotten, and the only way round it is found up to 8 s late | fixed |
 | [3420](3420-node-dies-as-its-device-grows.md) | a node that dies just as its device grows gives that device errors | **open** |
 | [3460](3460-a-huge-disk-stops-at-checkpoints.md) | a huge disk's writes stop for 200 ms whenever its inode is stored | fixed |

@@ -172,7 +172,11 @@ fn no_fault_during_an_evacuation_loses_a_saved_write() {
 /// Among six hosts, the one that the tail is being sent to comes straight back. Says whether the disk is then read and
 /// written.
 fn serves_after_the_newcomer(reboots: bool, burst: u64) -> bool {
-    Cluster::simulate(1, layout(6), async |cluster| {
+    serves_after_the_newcomer_in(1, reboots, burst)
+}
+
+fn serves_after_the_newcomer_in(seed: u64, reboots: bool, burst: u64) -> bool {
+    Cluster::simulate(seed, layout(6), async |cluster| {
         let orphan = Orphan::ending_in_burst_of(burst, &cluster).await;
         let trouble = async {
             let (newcomer, machine) = (orphan.spares[0], cluster.machine(orphan.spares[0]));
@@ -194,6 +198,16 @@ fn serves_after_the_newcomer(reboots: bool, burst: u64) -> bool {
 #[test]
 fn an_evacuation_outlasts_the_reboot_of_its_newcomer() {
     assert!(serves_after_the_newcomer(true, 0));
+}
+
+// Known issue: bug 3302. It shows in about one world in ten.
+#[test]
+#[should_panic(expected = "the log has left a keeper with room")]
+fn a_log_stays_with_a_newcomer_that_has_rebooted_while_its_homes_are_full() {
+    assert!(
+        (0..80).all(|seed| serves_after_the_newcomer_in(seed, true, 0)),
+        "the log has left a keeper with room"
+    );
 }
 
 // Known issue: bug 220.
