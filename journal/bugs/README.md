@@ -757,5 +757,6 @@ Each bug that isn't fixed is among the [known issues](../../README.md#known-issu
 | [3420](3420-node-dies-as-its-device-grows.md) | a node that dies just as its device grows gives that device errors | **open** |
 | [3460](3460-a-huge-disk-stops-at-checkpoints.md) | a huge disk's writes stop for 200 ms whenever its inode is stored | fixed |
 | [3461](3461-audits-read-every-snapshot.md) | an idle disk with 1,000 snapshots keeps its holders busy for ever | fixed |
+| [3462](3462-relayed-pings-fill-a-lane.md) | relayed pings to dead hosts fill a live node's lane | fixed |
 
 <!-- End of the list. -->

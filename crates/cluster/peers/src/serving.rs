@@ -24,6 +24,8 @@ use crate::{Call, CallError, Handling, Kind, Peers};
 const RELAY_PATIENCE: Duration = Duration::from_secs(60);
 /// A relay gives up sooner if that node answers nothing at all, so that requests don't pile up in it.
 const RELAY_SILENCE: Duration = Duration::from_secs(3);
+/// Once a node has left the relay's own calls unanswered for this long, it is passed only so many at once.
+const RELAY_DOUBT: Duration = Duration::from_millis(250);
 
 type TypedHandler<C> = Rc<dyn Fn(NodeId, C) -> Local<'static, <C as Call>::Reply>>;
 type WireHandler = Rc<dyn Fn(NodeId, Bytes) -> Local<'static, Message>>;
@@ -221,7 +223,8 @@ impl Peers {
         };
         let Some(address) = self.address(header.to) else { return envelope::reject(Rejection::NoWay) };
         // Pings and the like must get through, or a way that is merely busy would be taken for broken.
-        let is_long = self.handling(header.kind) != Handling::Short;
+        // But any call to a dead node is long, and everybody who misses that node looks for a way to it.
+        let is_long = self.handling(header.kind) != Handling::Short || self.silence(header.to) >= RELAY_DOUBT;
         // Kind by kind, since a call's handler may make one of another kind that comes back this way.
         let permit = is_long.then(|| self.0.relay_admission.admit(self.rt(), header.kind, lane));
         if let Some(None) = permit {

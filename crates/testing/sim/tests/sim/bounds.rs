@@ -247,6 +247,24 @@ mod garbled {
     }
 }
 
+/// Bug 3462. No epoch can say that the two are down, so all the others look for a way to them.
+#[test]
+fn relayed_pings_to_dead_hosts_leave_room_for_a_resume() {
+    let bounds = Bounds { lane_divisor: 512, requests_per_peer: 8, long_calls: 1, ..Bounds::STANDARD };
+    for seed in 0..12 {
+        Cluster::simulate(seed, Layout { bounds, ..Layout::of(6) }, async |cluster| {
+            write_slots(&create(&cluster, "disk", 0).await, 4, 1).await;
+            cluster.nodes().for_each(|it| cluster.machine(it).power_cut());
+            (0..2).for_each(|it| cluster.machine(it).set_isolated(true));
+            (2..6).for_each(|it| cluster.start(it));
+            cluster.sleep(secs(3)).await;
+            let outcome =
+                cluster.server(2).administer(kelpie_node_api::ClusterCommand::ResumeWithoutMargin).await;
+            assert_eq!(outcome, Some(Ok(())), "seed {seed}");
+        });
+    }
+}
+
 /// A delete goes to the disk's writer, which then calls the catalog. Both calls may need the same relay.
 #[test]
 fn a_relayed_call_does_not_take_the_place_of_one_that_it_waits_for() {
