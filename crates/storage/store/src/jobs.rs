@@ -18,8 +18,8 @@ const FILLS_PASSED_OVER_MAX: u32 = 3;
 /// For so many batches after the last with write-back, fills go this much at a time, since more may come.
 const WRITE_BACK_MEMORY: u32 = 16;
 const FILL_BYTES_BESIDE_WRITE_BACK: usize = 1 << 20;
-/// A batch with this much write-back shows that it is falling behind.
-const WRITE_BACK_BACKLOG: usize = 1 << 20;
+/// A batch of this much shows a backlog. Holding that back for guests halved the pace of a repair.
+const BACKLOG_BYTES: usize = 1 << 20;
 
 /// Write-back goes before other copies' fills. Guests wait for memory if it falls behind, and a repair has no end of them.
 #[derive(Default)]
@@ -89,7 +89,7 @@ impl Jobs {
             }
         }
         waiting.into_iter().rev().for_each(|job| queue.push_front(job));
-        shared.data.precedence.set_behind(bytes - fill_bytes >= WRITE_BACK_BACKLOG);
+        shared.data.precedence.set_behind(bytes >= BACKLOG_BYTES);
         merged.extend(amended);
         shared.claimed.replace(merged);
         jobs

@@ -2,7 +2,7 @@
 //!
 //! A drive serves what it has been given more or less in order, so a guest's read or staged write waits for all the
 //! background work that is in it. While guests are about, that work therefore goes a little at a time. It is never
-//! stopped, and goes at full depth once it has been held back for long, or write-back has a backlog.
+//! stopped, and goes at full depth once it has been held back for long, or the writer has a backlog.
 
 use std::cell::Cell;
 use std::time::Duration;
@@ -57,7 +57,7 @@ impl Precedence {
         self.guests_until.set(self.rt.now() + GUEST_MEMORY);
     }
 
-    /// Says whether the writer's present batch has a backlog of write-back.
+    /// Says whether the writer's present batch shows a backlog.
     pub fn set_behind(&self, is_behind: bool) {
         self.is_behind.set(is_behind);
     }

@@ -13,8 +13,8 @@ use super::pace::{RATE_UNMEASURED, RATE_WITH_GUESTS};
 /// The queue may be all the guests' own, so repair always keeps this much.
 const RATE_MIN: u64 = 10 << 20;
 const STEP_UP: u64 = 1 << 20;
-/// A store with room to spare takes a batch in a fraction of this.
-const STORING_TIME_MAX: Duration = Duration::from_millis(20);
+/// A batch waits behind the other fetches' and all write-back, which takes 50 to 100 ms on a drive with room to spare.
+const STORING_TIME_MAX: Duration = Duration::from_millis(250);
 
 pub(super) struct Headroom {
     rate: u64,
@@ -59,8 +59,8 @@ mod tests {
     #[test]
     fn a_queue_slows_recovery_to_a_floor_and_only_while_it_lasts() {
         let (mut headroom, mut now) = Default::default();
-        assert_eq!([2, 80, 5].map(|ms| after(&mut headroom, &mut now, 40, ms)), [320, 10, 320]);
-        assert_eq!(after(&mut headroom, &mut now, 1, 80), 240, "one stall counted several times");
+        assert_eq!([2, 300, 80].map(|ms| after(&mut headroom, &mut now, 40, ms)), [320, 10, 320]);
+        assert_eq!(after(&mut headroom, &mut now, 1, 300), 240, "one stall counted several times");
         let later = now + Duration::from_millis(16);
         headroom.record(now, later, Some(later));
         assert_eq!(headroom.rate() >> 20, 180, "a stall of the drive didn't count");
