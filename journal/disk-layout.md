@@ -95,6 +95,9 @@ Four of the six runs fell behind, so **the CPU says nothing,** and the merges on
 
 **Only thought about:** having the disks that write under 1 MiB in 15 s check in together, as [trickles do](write-back-by-host.md). By arithmetic that halves the merges among 600, for about 20 µs. But 44 checkpoints would fall on one thread at once, and what that does to the p99 couldn't be measured.
 
+**Found on the way.** The simulated power cut of 600 hosts, which had taken under four minutes, ran for over twenty. A profile had 94% of it in placement. Write-back asks for three nodes and one more for each that it is avoiding, which was hundreds, and picking that many was cubic.
+Picking is now quadratic, and write-back asks for eight first. Both give the same answers. Why so many nodes counted as silent wasn't traced.
+
 ## Deleting
 
 A striped disk's last writer tells the first five nodes of each of its partitions. In the simulator that was at most 160 calls among 200 nodes, and no copy was left a second later.

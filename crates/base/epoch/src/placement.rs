@@ -242,26 +242,29 @@ impl Table {
     }
 
     fn spread<'a>(&self, scored: &[(f64, &'a Candidate)], count: usize) -> (Picked<'a>, bool) {
+        const HOST_TAKEN: usize = usize::MAX;
         let (mut picked, mut certain) = (Picked::new(), true);
+        // How many of the picked are in each one's rack. Counting anew for each pick would be cubic in a long list.
+        let mut crowds: SmallVec<[usize; 32]> = smallvec::smallvec![0; scored.len()];
         while picked.len() < count {
             // The emptiest rack has no more than this, and has exactly this if no pick has done worse.
             let least_possible = picked.len() / self.racks.max(1);
             // The least crowded rack wins, and then the highest score.
             let mut best: Option<(usize, f64, &Candidate)> = None;
-            for &(score, candidate) in scored {
-                if best.is_some_and(|(crowd, top, _)| crowd == 0 && score <= top)
-                    || picked.iter().any(|taken| taken.host == candidate.host)
-                {
-                    continue;
-                }
-                let crowd = crowd(&picked, candidate.rack);
-                if best.is_none_or(|(least, top, _)| crowd < least || (crowd == least && score > top)) {
+            for (&(score, candidate), &crowd) in scored.iter().zip(&crowds) {
+                let is_better = |(least, top, _)| crowd < least || (crowd == least && score > top);
+                if crowd != HOST_TAKEN && best.is_none_or(is_better) {
                     best = Some((crowd, score, candidate));
                 }
             }
-            let Some((crowd, _, candidate)) = best else { return (picked, false) };
+            let Some((crowd, _, winner)) = best else { return (picked, false) };
             certain &= crowd == least_possible;
-            picked.push(candidate);
+            picked.push(winner);
+            for ((_, candidate), crowd) in scored.iter().zip(&mut crowds) {
+                let is_mate = usize::from(candidate.rack == winner.rack);
+                *crowd =
+                    if candidate.host == winner.host { HOST_TAKEN } else { crowd.saturating_add(is_mate) };
+            }
         }
         (picked, certain)
     }

@@ -180,3 +180,16 @@ fn a_span_is_on_different_hosts_among_many_and_more_even_than_by_chance_among_fe
     let together = Vec::from_iter((1..=2000).flat_map(|disk| stripes(&few, disk)));
     assert!(fullest(&loads(&together, 6)) < 1.01);
 }
+
+/// Write-back asks for more nodes only if the first few won't do.
+#[test]
+fn a_longer_list_of_nodes_begins_with_the_shorter_and_goes_round_the_racks() {
+    let mut epoch = epoch(600, 30);
+    epoch.members.iter_mut().step_by(7).for_each(|member| member.state = State::Down);
+    let view = View::new(epoch);
+    for partition in (0..40).map(Partition) {
+        let all = view.first_up(partition, 600);
+        assert_eq!((all.len(), distinct(&all[..30].into(), |node| node % 30)), (514, 30));
+        assert!([3, 8, 32].into_iter().all(|count| all.starts_with(&view.first_up(partition, count))));
+    }
+}

@@ -428,10 +428,20 @@ async fn assign<'a>(
 /// The next `missing` nodes in placement order that are worth trying, on hosts that lack the change.
 fn targets(view: &View, partition: Partition, stored: &[NodeId], detour: &Detour, missing: usize) -> Nodes {
     let Detour { avoided, passed_over } = detour;
-    let mut candidates = view.first_up(partition, COPIES + avoided.len() + passed_over.len());
-    candidates
-        .retain(|&mut node| !avoided.contains(&node) && !stored.iter().any(|&has| view.same_host(has, node)));
-    candidates.sort_by_key(|node| passed_over.contains(node));
-    candidates.truncate(missing);
-    candidates
+    // Hundreds may be silent after a power cut, and most of those are far down this partition's order.
+    let count_max = COPIES + avoided.len() + passed_over.len();
+    let mut count = count_max.min(NEAR_NODES);
+    loop {
+        let mut candidates = view.first_up(partition, count);
+        candidates.retain(|&mut node| {
+            !avoided.contains(&node) && !stored.iter().any(|&has| view.same_host(has, node))
+        });
+        candidates.sort_by_key(|node| passed_over.contains(node));
+        let has_enough = candidates.get(missing - 1).is_some_and(|last| !passed_over.contains(last));
+        if has_enough || count == count_max {
+            candidates.truncate(missing);
+            return candidates;
+        }
+        count = count_max.min(4 * count);
+    }
 }
