@@ -4,7 +4,7 @@ Status: partly fixed.
 
 Harm: stop.
 
-Known issue: While a disk's log is being moved off full keepers, the loss of two hosts that it is going to can stop the disk until room is made on the full ones. So can a reboot of one, if the disk's gateway died in a burst of writes.
+Known issue: While a disk's log is being moved off full keepers, the loss of two hosts that it is going to can stop the disk until room is made on the full ones. So can a reboot of one, above all if the disk's gateway died in a burst of writes.
 
 ## How it showed
 
@@ -35,6 +35,9 @@ Relabelling the rebooted seat in a strong takeover was thought through, and not 
 The takeover now [trusts what was committed before](165-no-room-for-inherited-tail.md), so the disk opens. Write-back trims the tail, the evacuation ends, and the rebooted keeper is seated anew.
 
 That leaves a burst, which has no receipt, and a weak takeover, which may trust none.
+
+It also leaves some reboots with no burst: 3 of 62 random schedules among six hosts stop, and 5 without [stamps](../ring.md). In the one that was traced, the full keepers had 950 KiB left when the takeover began, and were then sent inherited writes until 512 KiB were, which is all that those may take. The takeover had counted on the evacuation, and so trusted the receipts only afterwards, when the last writes no longer fitted. Sending a full keeper nothing that a receipt covers might mend it, and wasn't tried.
+`no_fault_during_an_evacuation_loses_a_saved_write` has one such schedule, and fails with `stuck after Reboot` whenever the random draws fall that way.
 
 ## Tests
 
