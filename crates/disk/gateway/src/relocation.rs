@@ -51,6 +51,7 @@ pub(crate) struct Parcel {
     /// The last checkpoint with all its snapshots, some of which the log's copy leaves to holders.
     base: Bytes,
     session_number: u64,
+    began: Instant,
     stagings: PackedStagings,
     attachment: PackedAttachment,
     handle: PackedHandle,
@@ -152,11 +153,12 @@ impl Disk {
             return false;
         }
         let Some(handle) = handle.pack(&attachment) else { return false };
-        let base = codec::encode(&session.base().meta);
+        let (base, began) = (codec::encode(&session.base().meta), session.state().began());
         let pack = || Parcel {
             disk: self.id,
             base,
             session_number: session.number,
+            began,
             stagings: session.change(DiskState::pack_stagings),
             writer: session.writer.pack(),
             attachment: attachment.pack(),
@@ -202,6 +204,7 @@ impl Gateway {
             Ok(contents) => {
                 let session = Session::carry_on(self, writer, contents, parcel.session_number);
                 session.change(|state| state.unpack_stagings(parcel.stagings));
+                session.change(|state| state.carry_on_since(parcel.began));
                 disk.session.replace(Some(session.clone()));
                 self.rt().spawn(disk.clone().run(session));
             }

@@ -146,6 +146,11 @@ impl DiskState {
         &self.signals
     }
 
+    /// A move to another thread begins no new turn, or it would put off the log's move to this node's keepers.
+    pub fn carry_on_since(&mut self, began: Instant) {
+        self.began = began;
+    }
+
     /// When this turn as the writer began.
     pub fn began(&self) -> Instant {
         self.began
