@@ -51,7 +51,7 @@ pub(crate) struct Parcel {
     /// The last checkpoint with all its snapshots, some of which the log's copy leaves to holders.
     base: Bytes,
     session_number: u64,
-    began: Instant,
+    writer_since: Instant,
     stagings: PackedStagings,
     attachment: PackedAttachment,
     handle: PackedHandle,
@@ -153,12 +153,12 @@ impl Disk {
             return false;
         }
         let Some(handle) = handle.pack(&attachment) else { return false };
-        let (base, began) = (codec::encode(&session.base().meta), session.state().began());
+        let (base, writer_since) = (codec::encode(&session.base().meta), session.state().writer_since());
         let pack = || Parcel {
             disk: self.id,
             base,
             session_number: session.number,
-            began,
+            writer_since,
             stagings: session.change(DiskState::pack_stagings),
             writer: session.writer.pack(),
             attachment: attachment.pack(),
@@ -204,7 +204,7 @@ impl Gateway {
             Ok(contents) => {
                 let session = Session::carry_on(self, writer, contents, parcel.session_number);
                 session.change(|state| state.unpack_stagings(parcel.stagings));
-                session.change(|state| state.carry_on_since(parcel.began));
+                session.change(|state| state.carry_on_since(parcel.writer_since));
                 disk.session.replace(Some(session.clone()));
                 self.rt().spawn(disk.clone().run(session));
             }

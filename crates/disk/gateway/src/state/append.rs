@@ -34,7 +34,7 @@ impl DiskState {
         let logged = if matches!(op, Op::Staged { .. }) { Bytes::new() } else { body.clone() };
         let (position, now) = (self.log.append(&op, logged), self.rt.now());
         let is_guests = op.serial() != 0;
-        if is_guests && now - self.began >= timeouts::LOG_FOLLOWS_AFTER {
+        if is_guests && now - self.writer_since >= timeouts::LOG_FOLLOWS_AFTER {
             self.log.follow_this_node();
         }
         let step = Step { position, op, body };

@@ -90,6 +90,8 @@ pub(crate) struct DiskState {
     rt: Rt,
     signals: Rc<Signals>,
     began: Instant,
+    /// When this node became the writer, on whichever thread.
+    writer_since: Instant,
 
     /// The last committed checkpoint.
     base: Rc<Base>,
@@ -127,6 +129,7 @@ impl DiskState {
             log,
             signals: Rc::default(),
             began: rt.now(),
+            writer_since: rt.now(),
             tail: Tail::new(base.through, is_shed),
             head: base.meta.ready_for(inherited),
             base: Rc::new(base),
@@ -146,9 +149,13 @@ impl DiskState {
         &self.signals
     }
 
-    /// A move to another thread begins no new turn, or it would put off the log's move to this node's keepers.
-    pub fn carry_on_since(&mut self, began: Instant) {
-        self.began = began;
+    /// A move to another thread mustn't put off the log's move to this node's keepers.
+    pub fn carry_on_since(&mut self, writer_since: Instant) {
+        self.writer_since = writer_since;
+    }
+
+    pub fn writer_since(&self) -> Instant {
+        self.writer_since
     }
 
     /// When this turn as the writer began.
