@@ -74,6 +74,18 @@ The limit of two was meant to gather records. But a keeper gathers them into fra
 
 Frames are 57% of the wait, and a third of that is the frame before. The two ways are a third: copying and encrypting bursts for one keeper after another, and waking up.
 
+### Eight were too many for small appends
+
+`following::a_write_costs_no_more_among_600_hosts_than_among_10` then failed: a write may cost 1.8 append calls. Small and large appends have a batcher each, so a scratch build varied their limits separately.
+
+| Small messages in flight, with eight large | 2 | **3** | 4 | 8 |
+|---|--:|--:|--:|--:|
+| Append calls for a write, among 600 simulated hosts | 1.45 | **1.73** | 1.88 | 2.00 |
+| Messages for a write | 2.97 | **3.49** | 3.82 | 4.05 |
+
+Bug 2202 depends only on the large ones. With two or three of those its test waits 10.3 ms, against a limit of 10. With eight it passes, beside two, three or eight small ones.
+So the limits are now **three small messages and eight large.** That pair wasn't timed on real nodes, so how much of the 6% above remains is unknown.
+
 ## Checking it
 
 - `log/tests/short_path.rs` has replies on each side of the 200 ms, timeouts, lost calls, errors and a barred sender. `os/tests/peers.rs` has full lanes, withdrawn calls and broken connections, over real sockets.

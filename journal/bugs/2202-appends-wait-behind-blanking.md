@@ -27,6 +27,8 @@ The pattern's writes take half of the drive, and are in the same queue as the fr
 | Stamps, on a later commit | 7.6 | 10.3 |
 | … and [eight messages in flight](../short-calls.md#the-wait-for-a-commit) to each keeper, not two, which was kept | 7.6 | 8.7 |
 
+Small appends have since gone down to three messages in flight, and both tests still pass.
+
 With stamps the busy log gets 189 MiB a second through. What is still filled is new files, which go on growing through the test.
 
 Over seeds 0 to 5 the last row is 7.1 to 8.1 ms, and 8.7 to 9.7. So the old limits have little room, and seed 4 misses one by 0.13 ms.

@@ -21,6 +21,8 @@ pub(crate) const MESSAGE_BYTES: usize = 512 << 10;
 pub(crate) const SMALL_MESSAGE_BYTES: usize = 30 << 10;
 /// For each keeper. An append that waits here may miss the frame that the keeper is gathering, and frames gather anyway.
 const IN_FLIGHT_MAX: usize = 8;
+/// With more, a busy host's small appends hardly ever share a message. See `journal/short-calls.md`.
+const SMALL_IN_FLIGHT_MAX: usize = 3;
 
 /// One writer's records for one keeper.
 pub(crate) struct Submission {
@@ -40,8 +42,11 @@ pub(crate) struct Appender {
 impl Appender {
     pub fn start(peers: &Peers) -> Self {
         let caller = Caller::new(peers);
-        let [small, large] = [SMALL_MESSAGE_BYTES, MESSAGE_BYTES]
-            .map(|bytes| Batcher::start(peers.rt(), caller.clone(), Batching::by_load(bytes, IN_FLIGHT_MAX)));
+        let [small, large] = [
+            Batching::by_load(SMALL_MESSAGE_BYTES, SMALL_IN_FLIGHT_MAX),
+            Batching::by_load(MESSAGE_BYTES, IN_FLIGHT_MAX),
+        ]
+        .map(|batching| Batcher::start(peers.rt(), caller.clone(), batching));
         Self { caller, small, large }
     }
 
