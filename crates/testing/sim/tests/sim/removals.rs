@@ -235,6 +235,53 @@ fn a_removal_and_an_attach_at_that_node_do_not_both_succeed() {
     }
 }
 
+fn attach_at(node: &str, force: bool) -> ReservationCommand {
+    let (node, owner) = (node.into(), Some("vm".into()));
+    ReservationCommand::Attach { node, owner, socket: None, outage: None, force, machine: None }
+}
+
+/// The command passes its checks at n3, which is then cut off until n5 has been removed. If it is a repeat, a forced
+/// attach at n5 has followed its first copy. Gives the nodes at which the disk is reserved in the end.
+fn overtaken_by_a_removal(command: ReservationCommand, is_repeat: bool) -> Vec<String> {
+    Cluster::simulate(1, Layout::of(6), async |cluster| {
+        execute(&cluster, "disk", CREATE).await;
+        reserve_at(&cluster, "disk", 0).await;
+        administer(&cluster, ClusterCommand::Drain { node: "n5".into(), on: true }).await;
+        cluster.sleep(secs(30)).await;
+        let server = cluster.server(0);
+        let ticket = async || server.call(async |node| node.ticket("disk").await).await.unwrap().unwrap();
+        let send = async |through, command: ReservationCommand, ticket| {
+            let reserve = async move |node: Rc<Node>| node.reserve("disk", command, ticket).await;
+            cluster.server(through).call(reserve).await.unwrap()
+        };
+        let first = ticket().await;
+        if is_repeat {
+            send(0, command.clone(), first).await.unwrap();
+            send(0, attach_at("n5", true), ticket().await).await.unwrap();
+        }
+        cluster.machine(3).set_isolated(true);
+        cluster.machine(5).kill();
+        cluster.sleep(secs(2)).await;
+        let removal = async {
+            administer(&cluster, ClusterCommand::Remove { nodes: vec!["n5".into()], yes: true }).await;
+            cluster.machine(3).set_isolated(false);
+        };
+        let (late, ()) = futures::join!(send(3, command.clone(), first), removal);
+        assert_eq!(late.err(), Some(Error::Unknown));
+        let shown = server.call(async |node| node.disk("disk").await).await.unwrap().unwrap();
+        shown.reservation.into_iter().flat_map(|held| held.nodes).map(|part| part.node).collect()
+    })
+}
+
+/// Bug 3500.
+#[test]
+fn a_command_that_finds_its_node_removed_withdraws_its_own_part_and_no_other() {
+    let migrate = ReservationCommand::Migrate { to: "n5".into(), socket: None, machine: None, managed: true };
+    assert_eq!(overtaken_by_a_removal(migrate.clone(), false), ["n0"]);
+    assert_eq!(overtaken_by_a_removal(attach_at("n5", true), false), [""; 0]);
+    assert_eq!(overtaken_by_a_removal(migrate, true), ["n5"], "a later attach's part was withdrawn");
+}
+
 #[test]
 fn a_drain_is_refused_if_the_other_hosts_have_no_room_for_its_copies() {
     // In the second, the room is all on a host that has a copy of everything already.

@@ -9,7 +9,7 @@ use std::time::Duration;
 use futures::future::join_all;
 use kelpie_env::Instant;
 use kelpie_gateway::{ReservationOutcome, Settle};
-use kelpie_inode::{Application, Reservation, ReservationChange, Safeguards};
+use kelpie_inode::{Application, Part, Reservation, ReservationChange, Safeguards};
 use kelpie_membership::{Request, RequestError};
 use kelpie_node_api::{
     Error, Grant, Grantee, Machine, Protocol, Refusal, Relay, ReservationCommand, ReservedExport, Ticket,
@@ -148,8 +148,11 @@ impl Reservations {
         let part = reservation.part_at(node).filter(|part| !part.is_ended).ok_or(undone)?;
         // A copy of the command gets here unchecked, through a node that may only have yet to hear of that one.
         if is_checked && Box::pin(self.was_removed_meanwhile(node, deadline)).await {
+            // A late copy finds whatever part is there by now, which may be a later command's.
+            if has_made(&change, part) {
+                Box::pin(self.withdraw_part(name, disk, part, deadline)).await.map_err(|_| Error::Unknown)?;
+            }
             // It may have ended another reservation, so it can't be said to have changed nothing.
-            Box::pin(self.withdraw_part(name, disk, node, deadline)).await.map_err(|_| Error::Unknown)?;
             return Err(Error::Unknown);
         }
         if part.socket.is_some() && failed.contains(node) {
@@ -201,12 +204,17 @@ impl Reservations {
         &self,
         name: &str,
         disk: DiskId,
-        node: &str,
+        part: &Part,
         deadline: Instant,
     ) -> Result<(), Error> {
+        // A detach names only the node. With the ticket taken before this look, it can end no other part there.
         let disk_seen = self.cx.gateway.commands_seen(disk, deadline).await?;
+        let held = self.cx.gateway.describe(disk, Settle::No, deadline).await?.meta.reservation;
+        if !held.is_some_and(|held| held.parts.iter().any(|it| it.token == part.token)) {
+            return Ok(());
+        }
         let ticket = Ticket { disk: Some(disk.0), disk_seen, ..self.cx.blank_ticket(name) };
-        let detach = ReservationChange::Detach { node: node.into(), force: true };
+        let detach = ReservationChange::Detach { node: part.node.clone(), force: true };
         self.cx.gateway.change_reservation(disk, ticket, detach, None, deadline).await.map(drop)
     }
 
@@ -312,6 +320,16 @@ impl Reservations {
             .shards
             .open(export.disk, async move |shard| shard.open_reserved(export, relay, deadline).await)
             .await
+    }
+}
+
+/// Each copy of a command has its own token, which is used only if that copy makes a part.
+fn has_made(change: &ReservationChange, part: &Part) -> bool {
+    match change {
+        ReservationChange::Attach(Application { token, .. }) | ReservationChange::Migrate { token, .. } => {
+            part.token == *token
+        }
+        ReservationChange::Detach { .. } => false,
     }
 }
 
