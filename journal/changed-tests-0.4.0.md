@@ -50,3 +50,32 @@ It ran only the tests that it changed or added, and took none of them to `c533d1
 | libvirt's `saves` | The tests of images' ages and records went with that code. Their schedules of harm remain: an earlier image of the same run, another save's XML, a written disk, a remade snapshot and a replaced VM. Over NBD the restore is refused, and over vhost-user the disks' contents are checked. |
 | Imports, vhost-user's memory, secrets and tokens | They follow the changelog's breaks, and keep their damaged inputs. Several expected failures became plain tests. |
 | Models and fuzzers | They gained rules and properties, and lost none. |
+
+## From `177a5121` on: stripes, stamps, moves between threads, and drivers
+
+A model that wrote none of these changes read them, up to `dcd6ae87`, and listed the tests' names before and after. It ran nothing, so every verdict comes from reading.
+
+| Weaker | What was lost | The smallest mend |
+|---|---|---|
+| `following::such_a_keeper_costs_a_gateway_on_several_threads_no_more`, and the `threaded` profile | Their text is unchanged, but a simulated thread is never busy, so guests' disks gather on one after 2 s. That test's fault comes at 6 s. Bug 1383's test passes for the same reason. Three in four seeds still have disks on every thread, moving at random. | `set_busy_share(0.6)`, at which disks neither gather nor spread. |
+| `balance::unequal_hosts_fill_evenly_…` | Its disk of 4 GiB became 1,000 objects in as many partitions. The limits are the same, but nothing asks whether an ordinary striped disk fills unequal hosts with no refusal. The changelog admits the unevenness. | The old workload too, with every assertion but the spread. |
+| `branches::wear`, in three tests of limits after fifty power cuts | It runs only on scattered disks, though it picks no hosts. No reason is recorded, so a limit may fail on striped ones. | Run both layouts. |
+| Three tests of a drain's room in `removals`, two of a lost large write in `losses`, and two helpers in `unread_copies` | They too run only on scattered disks, with no cause recorded for each. Drains on three racks, and a lost staged write, are still tested on striped ones. The check of room goes by totals, which stripes fit less well. | Run both layouts. |
+| `salvage::early_returns`, two tests of `salvage::rejoining`, three of `replaced_blocks` and one of `branches` | Most need a slot on three given hosts, which a striped disk may lack. They are as strict for old disks, and say nothing of new ones. | Make disks until one has such a slot. |
+| The keeper's own tests | Only one seed in five is in format 11, and a test with a fixed seed has only stamps. A cluster runs that format until it is upgraded. | Loop over both where the seed is fixed. |
+
+| As strict, or stricter | Verdict |
+|---|---|
+| `--drivers`, seed 70 | A clone of a disk may now be refused for room, or superseded on a repeat, only if drives were full during the command. Clones of snapshots had that very rule. The name must still be absent afterwards. |
+| `--drivers`, seeds 73 and 107 | A tenant that can't make a disk reads its copy in full and deletes it. No check or floor of work changed, and a script asserts that copies are read. |
+| The other seeds | No judge gained an allowance, and no kind has fewer seeds. A third now upgrade before their faults. Seed 1498's pin went with bug 3270's fix, which has a script. |
+| Format 11's record | Two lines were edited by hand, and the bytes are the same. `Shard::digests` is skipped, and a shard with none keeps its old tag. `Visibility`'s first two variants encode as `false` and `true`, which a test asserts. Labels and kept snapshots are refused before the upgrade. |
+| `scrubbing::garbage_that_one_home_…` | The node that was cut off may copy one block, and only if it is a home of the inode's root. Every other node must still copy nothing, and both layouts run. |
+| Bug 1060's expected failure | The nodes have half the CPU, since the old case now ends after 54 s of its 60. It fails in the same assertion. The old case is no longer run. |
+| Bugs 1728 and 2202 | Their expected failures became plain tests: one on eight seeds, the other with limits half as long. The second's is the only test's name that has gone. |
+| Bug 3302 | `an_evacuation_outlasts_the_reboot_of_its_newcomer` is unchanged, and passes by the luck of its seed. An expected failure over 80 worlds shows the bug. |
+| `mirrors`, `links` and `membership` on real processes | They find the inode's homes, a member to ask and a disk's shard in the new way. Their assertions are the same. |
+| `package` | It leaves out a capability that the machine withholds, so it may not exercise `CAP_SYS_RESOURCE`, which is new. |
+| `headroom`'s unit test | It follows the product's new constants. The scripts that time guests beside a repair are unchanged. |
+| Damage to a keeper's files | The helpers look past the stamps, and still fail if they find no block. |
+| The audit, the models, the fuzzers, `scripts/test` and nextest's profiles | They only gained: a mode, a scenario, two models, two kinds of call and a linter. |
