@@ -5,8 +5,6 @@
 //!
 //! A disk that has been quiet starts some way back in virtual time. Say that a backup is streaming, and a database
 //! writes 2 MiB and flushes. Equal turns would double the database's wait, to end the backup no sooner.
-//!
-//! Credit comes back at once to a disk whose transfers have all ended while nobody waits, since it holds nobody up.
 
 use std::collections::BTreeMap;
 
@@ -28,22 +26,21 @@ pub(super) struct FairQueue<T> {
     waiting: BTreeMap<Ticket, Waiting<T>>,
     /// The tag of each disk's last transfer. A disk that has all its credit may be missing.
     last_finish: Map<DiskId, u64>,
-    /// How many transfers each disk has waiting or on their way.
-    open: Map<DiskId, u32>,
     virtual_time: u64,
     as_of: Instant,
     arrivals: u64,
 }
 
 struct Waiting<T> {
+    disk: DiskId,
     bytes: u64,
     item: T,
 }
 
 impl<T> Default for FairQueue<T> {
     fn default() -> Self {
-        let (waiting, last_finish, open, as_of) = Default::default();
-        Self { waiting, last_finish, open, virtual_time: BURST_BYTES, as_of, arrivals: 0 }
+        let (waiting, last_finish, as_of) = Default::default();
+        Self { waiting, last_finish, virtual_time: BURST_BYTES, as_of, arrivals: 0 }
     }
 }
 
@@ -66,9 +63,8 @@ impl<T> FairQueue<T> {
         let finish = self.last_finish.entry(disk).or_default();
         *finish = earliest.max(*finish) + bytes;
         self.arrivals += 1;
-        *self.open.entry(disk).or_default() += 1;
         let ticket = Ticket { finish: *finish, arrival: self.arrivals };
-        self.waiting.insert(ticket, Waiting { bytes, item: item(ticket.finish <= self.virtual_time) });
+        self.waiting.insert(ticket, Waiting { disk, bytes, item: item(ticket.finish <= self.virtual_time) });
         ticket
     }
 
@@ -78,17 +74,10 @@ impl<T> FairQueue<T> {
         Some(first.remove().item)
     }
 
-    /// Ends one of the disk's transfers, and says whether it had had its turn.
-    pub fn end(&mut self, disk: DiskId, ticket: Ticket) -> bool {
-        let cancelled = self.waiting.remove(&ticket);
-        if let Some(Waiting { bytes, .. }) = cancelled {
-            self.last_finish.entry(disk).and_modify(|finish| *finish = finish.saturating_sub(bytes));
-        }
-        match self.open.remove(&disk).expect("it was counted when it came") - 1 {
-            0 if self.is_empty() => drop(self.last_finish.remove(&disk)),
-            0 => {}
-            left => drop(self.open.insert(disk, left)),
-        }
-        cancelled.is_none()
+    /// False if it has had its turn.
+    pub fn cancel(&mut self, ticket: Ticket) -> bool {
+        let Some(Waiting { disk, bytes, .. }) = self.waiting.remove(&ticket) else { return false };
+        self.last_finish.entry(disk).and_modify(|finish| *finish = finish.saturating_sub(bytes));
+        true
     }
 }

@@ -80,7 +80,6 @@ struct Waiter {
 pub struct Permit {
     egress: Egress,
     transfer: Transfer,
-    disk: DiskId,
     class: Class,
     bytes: usize,
     ticket: Ticket,
@@ -117,7 +116,7 @@ impl Egress {
             Waiter { class, bytes, admitted }
         });
         state.dispatch();
-        Permit { egress: self.clone(), transfer, disk, class, bytes, ticket, ahead: 0, sent_at: now }
+        Permit { egress: self.clone(), transfer, class, bytes, ticket, ahead: 0, sent_at: now }
     }
 
     /// Whether guests' staged writes are waiting for room. Repair then holds back.
@@ -165,7 +164,7 @@ impl Permit {
 impl Drop for Permit {
     fn drop(&mut self) {
         let mut state = self.egress.lock();
-        if state.queues[self.transfer as usize].end(self.disk, self.ticket) {
+        if !state.queues[self.transfer as usize].cancel(self.ticket) {
             state.room.in_flight[self.class as usize] -= self.bytes;
         }
         state.dispatch();

@@ -3,7 +3,6 @@
 use std::cell::RefCell;
 use std::future::poll_fn;
 use std::io::{self, ErrorKind};
-use std::net::SocketAddr;
 use std::rc::Rc;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
@@ -14,7 +13,7 @@ use bytes::Bytes;
 use futures::FutureExt;
 use kelpie_env::{Address, Lane, Local, Message, NetError, Posted, ReturnAddress, Rt, yield_now};
 use rustc_hash::FxHashMap;
-use tokio::net::{TcpSocket, TcpStream};
+use tokio::net::TcpStream;
 use tokio::sync::oneshot;
 use tokio::time::timeout;
 
@@ -198,17 +197,11 @@ pub fn refuse(error: NetError) -> Local<'static, Result<Bytes, NetError>> {
     Box::pin(yield_now().map(move |()| Err(error)))
 }
 
-async fn connect(address: SocketAddr) -> io::Result<TcpStream> {
-    let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
-    tcp::avoid_pacing(&(&socket).into());
-    socket.connect(address).await
-}
-
 /// Tries each of a name's addresses in turn.
 async fn dial(to: &Address) -> io::Result<TcpStream> {
     let mut failure = ErrorKind::NotFound.into();
     for address in RESOLVER.resolve(&to.0).await {
-        match timeout(CONNECT_TIME_MAX, connect(address))
+        match timeout(CONNECT_TIME_MAX, TcpStream::connect(address))
             .await
             .unwrap_or_else(|late| Err(late.into()))
         {

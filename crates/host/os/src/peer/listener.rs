@@ -63,7 +63,6 @@ impl PeerListener {
         let bind = || -> io::Result<Self> {
             let socket = Socket::new(Domain::for_address(address), Type::STREAM.nonblocking(), None)?;
             socket.set_reuse_address(true)?;
-            super::tcp::avoid_pacing(&(&socket).into());
             socket.bind(&address.into())?;
             socket.listen(BACKLOG)?;
             let socket = std::net::TcpListener::from(socket);

@@ -30,15 +30,6 @@ const KEEPALIVE: TcpKeepalive = TcpKeepalive::new()
     .with_interval(Duration::from_secs(2))
     .with_retries(3);
 
-/// BBR spaces packets by the rate that it has lately seen, and so spreads a burst that follows a lull over milliseconds.
-/// Any other default is kept, such as an operator's DCTCP. It must come before the socket connects or listens.
-pub fn avoid_pacing(socket: &SockRef) {
-    if socket.tcp_congestion().is_ok_and(|name| name.starts_with(b"bbr")) {
-        // Linux lets anybody choose Reno, but CUBIC only if it is on the system's list.
-        let _ = socket.set_tcp_congestion(b"cubic").or_else(|_| socket.set_tcp_congestion(b"reno"));
-    }
-}
-
 pub fn prepare_for_handshake(socket: &TcpStream) -> io::Result<()> {
     socket.set_nodelay(true)?;
     SockRef::from(socket).set_tcp_keepalive(&HANDSHAKE_KEEPALIVE)?;
