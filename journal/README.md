@@ -91,6 +91,7 @@ Each has the problem, the options and their figures, what was chosen, and what w
 | [store-layout](store-layout.md), [keeper-file](keeper-file.md) | what is on the drive |
 | [many-drives](many-drives.md) | a store for each drive, against a node for each; telling a busy drive from a hung one |
 | [bad-reads](bad-reads.md) | one bad read proves nothing |
+| [surges](surges.md) | the slowest writes traced; overlapping staged writes, who goes first on a drive, and a quicker repair |
 | [staged-stalls](staged-stalls.md), [late-stores](late-stores.md) | keeping guests from waiting for a store's upkeep, and for its loading |
 | [connections](connections.md) | one lasting connection that all lanes share, and dedicated ones for busy peers |
 | [runtime](runtime.md), [io-engine](io-engine.md) | the event loop, connections and file I/O |

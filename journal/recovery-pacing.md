@@ -114,6 +114,8 @@ And a chunk waits up to 50 ms while its source has guests' staged writes queued 
 
 The times include some 12 s before repair begins. The later builds also have [fewer stalls in the store](staged-stalls.md). The other three changes weren't measured one by one.
 
+[Later work](surges.md#repair) found the rule, and changed it.
+
 **What is missed.** These repairs lasted 4 to 12 s, since a minute's worth doesn't fit in memory. In the longer one the rate fell by half or more after 5 s, and we didn't trace which rule did that. We suspect the drive's, since tmpfs was slow to grow.
 Five hosts shared the work evenly. Among 600 the busiest still gets four times the mean, which is a matter of placement.
 
