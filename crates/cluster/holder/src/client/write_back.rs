@@ -36,6 +36,8 @@ const PACE_STEP: Duration = Duration::from_millis(2);
 const LOOK_INTERVAL: Duration = Duration::from_millis(5);
 /// Finding an object's holders, in the units of a [`YieldBudget`].
 const PLACEMENT_COST: usize = 4;
+/// After so many rounds in a row in which every node said to try again, each further one is paused before.
+const DEFERRED_ROUNDS_MAX: u32 = 3;
 const PAUSE: Duration = Duration::from_millis(200);
 /// No disk has this id. Messages that are queued under it go in the order in which they came.
 const SHARED_TURN: DiskId = DiskId(0);
@@ -187,15 +189,23 @@ impl Objects {
             self.store_with_others(&counted_in, &all, needed, &detour, terms).await;
         }
         let (mut full, mut patience, mut irregular) = (false, PATIENCE, false);
-        let done = Cell::new(0);
+        let (done, mut deferred_rounds) = (Cell::new(0), 0);
         let on_stored = &|more| {
             done.update(|done| done + more);
             // A change whose copy is lost gets onto three hosts twice.
             (terms.on_progress)((done.get() as f64 / weight).min(1.0));
         };
         loop {
+            // After a power cut every holder says so until an epoch lists its reboot, and every disk would ask them all.
+            let is_held_back = deferred_rounds >= DEFERRED_ROUNDS_MAX && !detour.avoided.is_empty();
+            if is_held_back {
+                self.peers.rt().sleep(PAUSE).await;
+            }
             let view = confirmed_view().await;
             if view.number != counted_in.number {
+                if is_held_back {
+                    detour.avoided.clear();
+                }
                 // A loss that this epoch doesn't show yet will make the other holders compare when one does.
                 for progress in &all {
                     progress
@@ -224,6 +234,8 @@ impl Objects {
             let round =
                 Round { objects: self, terms, pace: &pace, detour: &detour, on_stored, epoch, patience };
             let outcomes = join_all(by_node.iter().map(|(&node, batch)| round.send(node, batch))).await;
+            let is_deferred = outcomes.iter().all(|it| *it == Err(Failure::Refused(NotStored::TryAgain)));
+            deferred_rounds = if is_deferred { deferred_rounds.saturating_add(1) } else { 0 };
             for (&node, outcome) in by_node.keys().zip(outcomes) {
                 full |= outcome == Err(Failure::Refused(NotStored::Full));
                 match outcome {
