@@ -73,7 +73,7 @@ A model that wrote none of these changes read them, up to `dcd6ae87`, and listed
 | `scrubbing::garbage_that_one_home_…` | The node that was cut off may copy one block, and only if it is a home of the inode's root. Every other node must still copy nothing, and both layouts run. |
 | Bug 1060's expected failure | The nodes have half the CPU, since the old case now ends after 54 s of its 60. It fails in the same assertion. The old case is no longer run. |
 | Bugs 1728 and 2202 | Their expected failures became plain tests: one on eight seeds, the other with limits half as long. The second's is the only test's name that has gone. |
-| Bug 3302 | `an_evacuation_outlasts_the_reboot_of_its_newcomer` is unchanged, and passes by the luck of its seed. An expected failure over 80 worlds shows the bug. |
+| Bug 3302 | `an_evacuation_outlasts_the_reboot_of_its_newcomer` is unchanged, and passed by the luck of its seed. An expected failure over 80 worlds showed the bug, and is an ordinary test now that it is fixed. |
 | `mirrors`, `links` and `membership` on real processes | They find the inode's homes, a member to ask and a disk's shard in the new way. Their assertions are the same. |
 | `package` | It leaves out a capability that the machine withholds, so it may not exercise `CAP_SYS_RESOURCE`, which is new. |
 | `headroom`'s unit test | It follows the product's new constants. The scripts that time guests beside a repair are unchanged. |

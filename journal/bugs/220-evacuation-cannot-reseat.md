@@ -4,7 +4,7 @@ Status: partly fixed.
 
 Harm: stop.
 
-Known issue: While a disk's log is being moved off full keepers, the loss of two hosts that it is going to can stop the disk until room is made on the full ones. So can a reboot of one, above all if the disk's gateway died in a burst of writes.
+Known issue: While a disk's log is being moved off full keepers, the loss of two hosts that it is going to can stop the disk until room is made on the full ones. So can a reboot of one, if the disk's gateway died in a burst of writes.
 
 ## How it showed
 
@@ -36,10 +36,14 @@ The takeover now [trusts what was committed before](165-no-room-for-inherited-ta
 
 That leaves a burst, which has no receipt, and a weak takeover, which may trust none.
 
-It also leaves some reboots with no burst: 3 of 62 random schedules among six hosts stop, and 5 without [stamps](../ring.md). In the one that was traced, the full keepers had 950 KiB left when the takeover began, and were then sent inherited writes until 512 KiB were, which is all that those may take. The takeover had counted on the evacuation, and so trusted the receipts only afterwards, when the last writes no longer fitted. Sending a full keeper nothing that a receipt covers might mend it, and wasn't tried.
-`no_fault_during_an_evacuation_loses_a_saved_write` has one such schedule, and fails with `stuck after Reboot` whenever the random draws fall that way.
+It also left some reboots with no burst: 3 of 62 random schedules among six hosts stopped, and 5 without [stamps](../ring.md). In the one that was traced, the full keepers had 950 KiB left when the takeover began, and were then sent inherited writes until 512 KiB were, which is all that those may take. The takeover had counted on the evacuation, and so trusted the receipts only afterwards, when the last writes no longer fitted.
+
+So what a receipt covers now goes to such a keeper as a copy, which can't use the reserve. Its refusal still starts the evacuation. A short tail that fits in the reserve is sent as before, and so is any tail in a weak takeover. What counts as committed hasn't changed, so neither has the model.
+With [bug 3510](3510-full-keepers-are-asked-before-a-newcomer.md)'s fix too, none of 300 schedules with a reboot stop, against 3 before.
+
+Trusting the receipts at once was thought through, and not built. No log would then be evacuated unless it ended in a burst, and its tail would stay on two hosts.
 
 ## Tests
 
-In `full_schedules::evacuations`, `an_evacuation_outlasts_the_reboot_of_its_newcomer` was an expected failure, and now writes too. The random schedules no longer excuse a reboot.
+In `full_schedules::evacuations`, `an_evacuation_outlasts_the_reboot_of_its_newcomer` was an expected failure, and now writes too. The random schedules no longer excuse a reboot, and `a_failed_evacuation_leaves_full_keepers_their_reserve` has three that stopped.
 `the_evacuation_of_a_burst_outlasts_the_reboot_of_its_newcomer` is expected to fail. Its control, with a restart, passes.

@@ -60,6 +60,8 @@ impl State {
 /// A member that can take records. The most promising compares lowest.
 #[derive(PartialEq, Eq, PartialOrd, Ord)]
 struct Candidate {
+    /// It would refuse the oldest records, and so quickly that it would always be asked before a newcomer.
+    is_too_full: bool,
     expected: Duration,
     bit: Bits,
     seat: Seat,
@@ -153,6 +155,7 @@ impl Shared {
             .map(|(bit, member)| {
                 let expected = self.logs.peers().expected(member.seat.node, kind);
                 Candidate {
+                    is_too_full: kind == Kind::Append && member.spared_through > state.tail.committed(),
                     expected: if member.down { expected + APPEND_TIMEOUT } else { expected },
                     bit,
                     seat: member.seat,
@@ -302,13 +305,15 @@ impl Shared {
         for (seat, records, are_stubs) in
             messages.into_iter().chain(rest.filter(|(_, records, _)| !records.is_empty()))
         {
+            let is_spared = |(_, member): (_, &mut Member)| records[0].position <= member.spared_through;
+            let is_copy = !are_stubs && state.members.find(seat).is_some_and(is_spared);
             let submission = Submission {
                 writer: self.me.clone(),
                 records: LogRecords { authority: self.authority(seat), records, are_stubs },
                 question: state.question(now),
                 must_arrive: ranking.0.len() <= COPIES,
             };
-            self.logs.0.appender.submit(submission, errand);
+            self.logs.0.appender.submit(submission, if is_copy { Errand::Copy } else { errand });
         }
     }
 
@@ -330,6 +335,7 @@ impl Shared {
             (Some(Err(Refusal::NoRoom)), Some(&last)) if last > self.state.borrow().tail.committed() => {
                 self.state.borrow_mut().refused_for_room = last;
                 self.no_room.notify();
+                self.note_full_keeper();
             }
             (Some(Err(refusal)), _) => self.refused(seat, refusal),
             _ => {}

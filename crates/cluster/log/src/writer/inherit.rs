@@ -89,6 +89,7 @@ impl Writer {
             let state = &mut *shared.state.borrow_mut();
             state.tail.push(record, state.members.those(|member| sources.contains(&member.seat.node)));
         }
+        shared.state.borrow_mut().has_met_full_keeper |= may_lack_room;
         // Before anything is sent, or old records would take the part of the reserve that the newest need.
         if may_lack_room && !Box::pin(shared.is_there_room_for_tail()).await {
             shared.trust_receipts();
@@ -104,6 +105,8 @@ impl Writer {
         let state = &mut *shared.state.borrow_mut();
         if std::mem::take(&mut state.roster.provisional) {
             shared.restamp(state);
+        } else if state.takes_stand_ins() {
+            shared.seating.notify();
         }
         Ok(())
     }

@@ -26,6 +26,8 @@ pub(super) struct Member {
     pub being_briefed: bool,
     /// It has just failed, and is sent no record until then.
     pub shunned_until: Instant,
+    /// Inherited records up to here can be trusted if need be, and so must stay out of its reserve.
+    pub spared_through: Position,
     pub contact: Contact,
 }
 
@@ -101,6 +103,7 @@ impl Members {
                 mark: None,
                 being_briefed: false,
                 shunned_until: Instant::default(),
+                spared_through: Position::ZERO,
                 contact: Contact::default(),
             };
             match self.slots.iter_mut().find(|slot| slot.is_none()) {

@@ -9,8 +9,9 @@ use futures::future::join_all;
 use kelpie_env::race;
 use kelpie_env::sabotage::{Rule, broken};
 use kelpie_epoch::{Nodes, State as NodeState, View};
-use kelpie_types::{COPIES, NodeId};
+use kelpie_types::{COPIES, KEEPERS, NodeId};
 
+use super::members::Member;
 use super::{Deposed, Shared, State};
 use crate::PATIENCE;
 use crate::messages::{Dismiss, Install, Refusal};
@@ -54,7 +55,11 @@ impl Shared {
                 self.advance(&mut state);
             }
             self.resign_without_quorum();
-            let premises = |state: &State| (state.members.those(|member| member.gone), state.to_follow);
+            let premises = |state: &State| {
+                let may_need_stand_in =
+                    state.takes_stand_ins() && state.members.seats(Member::is_usable).len() < KEEPERS;
+                (state.members.those(|member| member.gone), state.to_follow, may_need_stand_in)
+            };
             let premises_before = premises(&self.state.borrow());
             let Ok(outcome) = self.place().await else { return };
             if outcome == Outcome::Moved {
@@ -133,8 +138,12 @@ impl Shared {
                 seats.push(seat);
             }
         }
+        let mut is_ideal = offers.iter().all(|&(_, is_best)| is_best);
+        if self.state.borrow().takes_stand_ins() {
+            is_ideal &= Box::pin(self.add_stand_ins(&mut seats, wanted.len(), stamp, &view)).await;
+        }
         seats.sort();
-        Recruits { seats, follows, epoch: view.number, is_ideal: offers.iter().all(|&(_, is_best)| is_best) }
+        Recruits { seats, follows, epoch: view.number, is_ideal }
     }
 
     pub(super) async fn install(&self, node: NodeId, stamp: Stamp) -> Option<Seat> {

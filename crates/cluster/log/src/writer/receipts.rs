@@ -4,9 +4,9 @@
 //! that it was committed, it can be neither shown nor dropped.
 
 use bytes::Bytes;
-use kelpie_types::codec;
+use kelpie_types::{Position, codec};
 
-use super::{Shared, Writer};
+use super::{Shared, State, Writer};
 use crate::record::{Payload, Record, RecordKind};
 
 /// Besides what is in flight, no more than this is without a receipt. It must fit in a full keeper's reserve.
@@ -33,14 +33,22 @@ impl Writer {
     }
 }
 
+impl State {
+    /// How far the tail is known to have been committed. A provisional roster may seat keepers that have forgotten
+    /// those records, so it can go by no receipt.
+    pub(super) fn trustworthy_through(&self) -> Position {
+        let proven = self.tail.records().map(Record::proves_committed).max();
+        proven.filter(|_| !self.roster.provisional).unwrap_or_default()
+    }
+}
+
 impl Shared {
     /// Counts as committed the inherited records that are known to have been. They stay on the seats that committed
-    /// them, which every quorum meets, and a move copies them like any other. But a provisional roster may seat
-    /// keepers that have forgotten them.
+    /// them, which every quorum meets, and a move copies them like any other.
     pub(super) fn trust_receipts(&self) {
         let state = &mut *self.state.borrow_mut();
-        let proven = state.tail.records().map(Record::proves_committed).max().unwrap_or_default();
-        if !state.roster.provisional && !state.deposed && proven > state.tail.committed() {
+        let proven = state.trustworthy_through();
+        if !state.deposed && proven > state.tail.committed() {
             tracing::debug!(log = %self.log, %proven, "no quorum has room for records that were committed before");
             state.tail.commit_through(proven);
             state.commit_waiters.wake_through(proven.0);

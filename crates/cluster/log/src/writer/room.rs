@@ -6,6 +6,7 @@ use std::time::Duration;
 use futures::StreamExt;
 use futures::future::join_all;
 use futures::stream::FuturesUnordered;
+use kelpie_epoch::View;
 use kelpie_peers::{Call, Reliable};
 use kelpie_types::{COPIES, KEEPERS, NodeId};
 
@@ -23,6 +24,8 @@ const REFUSED_FOR: Duration = Duration::from_secs(1);
 const ROOM_POLL: Duration = Duration::from_millis(500);
 /// Room is asked for with this margin, since a record that is refused after all costs a takeover.
 const MARGIN: usize = 32 << 10;
+/// A keeper with less is of no use to a guest's writes.
+const ROOM_FOR_WRITES: u64 = 1 << 20;
 
 impl Writer {
     /// Whether records are waiting, and a keeper has lately refused one for lack of space.
@@ -65,6 +68,9 @@ impl Writer {
         let (mut answers, mut roomy) =
             (FuturesUnordered::from_iter(seats.into_iter().map(ask_of)), Vec::new());
         while let Some((seat, answer)) = answers.next().await {
+            if answer == Ok(false) {
+                shared.note_full_keeper();
+            }
             // One that is merely late mustn't hold anything up.
             roomy.extend(answer.unwrap_or(peers.view().is_up(seat.node)).then_some(seat));
             let state = shared.state.borrow();
@@ -99,9 +105,30 @@ impl State {
         self.refused_for_room > self.tail.committed()
     }
 
+    fn has_started(&self) -> bool {
+        self.start.is_some_and(|start| self.tail.committed() >= start)
+    }
+
+    /// Not during a takeover: no move can end before that does, and a stand-in would be sent the tail in vain.
+    pub(super) fn takes_stand_ins(&self) -> bool {
+        self.has_met_full_keeper && self.has_started()
+    }
+
     fn can_commit_on(&self, nodes: &[NodeId]) -> bool {
         let able = self.members.those(|member| !member.gone && nodes.contains(&member.seat.node));
         self.quorum.is_met(able, &self.members)
+    }
+
+    /// A full keeper can't take a long tail, and trying would leave it no room for the end of that, which has no
+    /// receipt. A takeover needs that room if its evacuation fails. So the rest is sent to it only as copies are.
+    fn spare_reserves(&mut self, roomy: &[NodeId]) {
+        let (through, usable) =
+            (self.trustworthy_through(), Claim::Write.must_leave() - Claim::Grow.must_leave());
+        let is_too_full = |node| !roomy.contains(&node) && self.weight_lacked_by(node) > usable as u64;
+        let full = self.members.those(|member| is_too_full(member.seat.node));
+        for (_, member) in self.members.iter_mut().filter(|(bit, _)| bit & full != 0) {
+            member.spared_through = through;
+        }
     }
 
     /// The weight of the uncommitted records that the node would have to be sent whole.
@@ -119,15 +146,60 @@ impl Shared {
         self.logs.peers().call(node, ask.with(Reliable(PATIENCE))).await.ok().map(|it| (it.room, it.epoch))
     }
 
+    pub(super) fn note_full_keeper(&self) {
+        if !std::mem::replace(&mut self.state.borrow_mut().has_met_full_keeper, true) {
+            self.seating.notify();
+        }
+    }
+
+    /// Beside full keepers, a set that is short of `count` seats that are up may have no quorum with room. Runners-up
+    /// that have some then stand in for the others. Says whether that is the best to be had.
+    pub(super) async fn add_stand_ins(
+        &self,
+        seats: &mut Vec<Seat>,
+        count: usize,
+        stamp: Stamp,
+        view: &View,
+    ) -> bool {
+        let (mut up, down): (Vec<Seat>, Vec<Seat>) = seats.iter().partition(|seat| view.is_up(seat.node));
+        let has_room = async |node| self.room_at(node).await.map(|(room, _)| room >= ROOM_FOR_WRITES);
+        if up.len() >= count {
+            return true;
+        }
+        let answers = join_all(up.iter().map(|seat| has_room(seat.node))).await;
+        if answers.iter().filter(|&&answer| answer != Some(false)).count() >= COPIES {
+            return true;
+        }
+        let sitting = self.state.borrow().members.seats(|member| !member.gone);
+        let mut is_best = true;
+        for node in view.first_up(self.log.partition(), RUNNERS_UP) {
+            let is_eligible = view.member(node).is_some_and(|member| !member.draining)
+                && !up.iter().chain(&down).any(|seat| view.same_host(seat.node, node));
+            if up.len() >= count || !is_eligible {
+                continue;
+            }
+            let seat = match (has_room(node).await, sitting.iter().find(|seat| seat.node == node)) {
+                (Some(false), _) => continue,
+                (_, Some(&seat)) => Some(seat),
+                (Some(true), None) => self.install(node, stamp).await,
+                (None, None) => None,
+            };
+            is_best &= seat.is_some();
+            up.extend(seat);
+        }
+        is_best |= up.len() >= count;
+        *seats = up.into_iter().chain(down).take(count).collect();
+        is_best
+    }
+
     /// Begins to move the log to keepers that have room for the inherited tail, if its own lack that and there are such.
     /// Says whether it has. An ordinary move wouldn't do, since the old set would have to take the tail too.
     pub(super) async fn begin_evacuation(self: &Rc<Self>) -> bool {
         let stamp = self.state.borrow().roster.stamp;
         let Some(seats) = self.recruit_with_room(stamp).await else { return false };
         let (state, view) = (&mut *self.state.borrow_mut(), self.logs.peers().view());
-        let has_started = state.start.is_some_and(|start| state.tail.committed() >= start);
         // An install protects a newcomer only from rosters up to the one that it names.
-        if has_started || state.roster.stamp != stamp {
+        if state.has_started() || state.roster.stamp != stamp {
             return false;
         }
         tracing::warn!(log = %self.log, "evacuating a log whose keepers have no room for its records");
@@ -151,7 +223,8 @@ impl Shared {
             return true;
         }
         let (roomy, _) = self.nodes_with_room().await;
-        let state = self.state.borrow();
+        let state = &mut *self.state.borrow_mut();
+        state.spare_reserves(&roomy);
         state.can_commit_on(&roomy) || (roomy.len() >= COPIES && !state.roster.is_evacuating)
     }
 

@@ -72,6 +72,8 @@ pub(super) struct State {
     pub invited: Nodes,
     /// The newest record that a keeper had no room for.
     pub refused_for_room: Position,
+    /// Some keeper has been short of room in this turn.
+    pub has_met_full_keeper: bool,
     pub found_cut_off: bool,
     pub deposed: bool,
     /// Its generation goes on, on another thread.
@@ -228,6 +230,7 @@ impl State {
             placed: false,
             invited: Nodes::new(),
             refused_for_room: Position::ZERO,
+            has_met_full_keeper: false,
             found_cut_off: false,
             deposed: false,
             has_moved: false,

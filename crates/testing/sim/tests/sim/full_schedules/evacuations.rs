@@ -169,6 +169,18 @@ fn no_fault_during_an_evacuation_loses_a_saved_write() {
     (0..6).for_each(run);
 }
 
+/// Bug 220. In these schedules, what a receipt covered took the room that the rest of the tail needed.
+#[test]
+fn a_failed_evacuation_leaves_full_keepers_their_reserve() {
+    [2720, 3314, 3368].into_iter().for_each(run);
+}
+
+/// Bug 3510. In these schedules, the newcomer was never sent the tail.
+#[test]
+fn an_evacuation_asks_its_newcomer_before_full_keepers() {
+    [326, 866, 3530].into_iter().for_each(run);
+}
+
 /// Among six hosts, the one that the tail is being sent to comes straight back. Says whether the disk is then read and
 /// written.
 fn serves_after_the_newcomer(reboots: bool, burst: u64) -> bool {
@@ -200,9 +212,8 @@ fn an_evacuation_outlasts_the_reboot_of_its_newcomer() {
     assert!(serves_after_the_newcomer(true, 0));
 }
 
-// Known issue: bug 3302. It shows in about one world in ten.
+/// Bug 3302, which showed in about one world in ten.
 #[test]
-#[should_panic(expected = "the log has left a keeper with room")]
 fn a_log_stays_with_a_newcomer_that_has_rebooted_while_its_homes_are_full() {
     assert!(
         (0..80).all(|seed| serves_after_the_newcomer_in(seed, true, 0)),
