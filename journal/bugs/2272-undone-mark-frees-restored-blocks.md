@@ -15,7 +15,7 @@ So while the log waited, that host's undone checkpoint proved the restored block
 
 After each start, a keeper gives its checkpoint as proof only once a writer has called on it, or fewer than three of the log's seats have failed to answer as themselves. That is the test by which a takeover rules out a restore.
 
-It costs five small calls for each idle log, once after each restart. No format changed. A node that ran throughout the restore is still believed, which is part of bug 1728.
+It costs five small calls for each idle log, once after each restart. No format changed. A node that ran throughout the restore was still believed, which is [bug 3522](3522-survivor-s-checkpoint-frees-restored-blocks.md).
 
 ## Tests
 

@@ -760,5 +760,9 @@ Each bug that isn't fixed is among the [known issues](../../README.md#known-issu
 | [3462](3462-relayed-pings-fill-a-lane.md) | relayed pings to dead hosts fill a live node's lane | fixed |
 | [3500](3500-late-copy-withdraws-anothers-part.md) | a late copy of `disk migrate` detaches another command's part at a removed node | fixed |
 | [3510](3510-full-keepers-are-asked-before-a-newcomer.md) | an evacuation can go on asking full keepers, and never its newcomer | fixed |
+| [3520](3520-survivor-seats-restored-keepers.md) | a node that runs on through a restore gives its undone history to restored keepers | fixed |
+| [3521](3521-survivor-erases-an-earlier-branch.md) | a node that runs on through a restore erases restored logs of an earlier branch | **open** |
+| [3522](3522-survivor-s-checkpoint-frees-restored-blocks.md) | the checkpoint of a node that runs on through a restore has restored blocks freed | fixed |
+| [3523](3523-confirm-voter-must-be-run-twice.md) | `confirm-voter` must be run twice after a restore that interrupted an epoch | **open** |
 
 <!-- End of the list. -->

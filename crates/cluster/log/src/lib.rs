@@ -52,7 +52,7 @@ pub use keeper::{Keeper, KeeperReport, KeptLog, KnownRoster, Tenure};
 use kelpie_env::{Rt, race};
 use kelpie_epoch::Nodes;
 use kelpie_peers::{Call, CallError, Peers, Reliable};
-use kelpie_types::{Life, NodeId};
+use kelpie_types::{Incarnation, Life, NodeId};
 pub use lone_mark::LoneCheckpoint;
 pub use owner::Unanswered;
 use recalls::Recalls;
@@ -84,6 +84,21 @@ pub struct Permits {
     takeovers: Arc<takeover_queue::TakeoverQueue>,
     follows: Arc<Semaphore>,
     round: Arc<AtomicU64>,
+    start: Option<Start>,
+}
+
+/// What a node knows of its own start. One that may have been restored believes no single keeper's
+/// [mark](Logs::read_mark).
+#[derive(Clone, Copy)]
+pub struct Start {
+    pub incarnation: Incarnation,
+    pub is_behind_anchor: bool,
+}
+
+impl Permits {
+    pub fn new(start: Start) -> Self {
+        Self { start: Some(start), ..Self::default() }
+    }
 }
 
 impl Default for Permits {
@@ -93,6 +108,7 @@ impl Default for Permits {
             takeovers: Arc::new(takeover_queue::TakeoverQueue::new()),
             follows: Arc::new(Semaphore::new(FOLLOWS_AT_ONCE)),
             round: Arc::default(),
+            start: None,
         }
     }
 }
@@ -106,6 +122,7 @@ struct Inner {
     life: Life,
     /// The highest round seen in any log, so that this life never uses a generation twice in one.
     round: Arc<AtomicU64>,
+    start: Option<Start>,
     keeper_hints: Hints<Nodes>,
     owner_hints: Hints<NodeId>,
     abandoned: Hints<Abandonment>,
@@ -143,6 +160,7 @@ impl Logs {
             peers,
             life,
             round: permits.round,
+            start: permits.start,
             keeper_hints: Hints::new(),
             owner_hints: Hints::new(),
             abandoned: Hints::new(),

@@ -11,6 +11,7 @@ use crate::answers::Trust;
 use crate::messages::{Ask, ReadMark};
 use crate::poll::Purpose;
 use crate::record::Mark;
+use crate::roster::Roster;
 use crate::{Logs, PATIENCE, Unavailable};
 
 /// An owner that answers nothing for this long may be dead, and the keepers are asked again.
@@ -150,7 +151,27 @@ impl Logs {
 
     /// Some committed checkpoint of the log, most likely the newest, and never one of an undone history.
     pub async fn read_mark(&self, log: LogId) -> Result<Mark, Unavailable> {
-        self.find_mark(ReadMark { log, only_if_seated: true }).await
+        let read = ReadMark { log, only_if_seated: true };
+        let mark = self.find_mark(read).await?;
+        if !self.may_have_been_restored() {
+            return Ok(mark);
+        }
+        // Its keeper may have run on through this node's restore, and have no way to know yet.
+        let answers = self.poll(log, Purpose::Look).await;
+        let seats = answers.roster.iter().flat_map(Roster::all_seats);
+        let trusted: Nodes =
+            seats.filter(|&it| answers.trust(it) == Trust::Trusted).map(|it| it.node).collect();
+        if answers.may_have_gone_back() {
+            return Err(Unavailable);
+        }
+        // The first mark won't do even if its keeper is among these, which a salvage may have seated since.
+        self.read_mark_from_any(trusted, read).await?.1.ok_or(Unavailable)
+    }
+
+    /// An anchor misses a restore that changed only the store. Once an epoch lists the reboot, the keepers can tell.
+    fn may_have_been_restored(&self) -> bool {
+        let listed = self.peers().view().keeper_incarnation(self.peers().me());
+        self.0.start.is_some_and(|start| start.is_behind_anchor || listed != Some(start.incarnation))
     }
 
     /// Any keeper's checkpoint, even if the log has had no writer since a power cut. It is only a hint.

@@ -144,7 +144,8 @@ impl Node {
         holder.post(move |there| there.holder.set_incarnation(incarnation));
         let (identity, views) = (membership.identity().clone(), membership.views());
         let peers = Peers::new(env.rt, identity.node, env.network, views, Members(membership.clone()));
-        let permits = kelpie_log::Permits::default();
+        let start = kelpie_log::Start { incarnation, is_behind_anchor: membership.started_behind_anchor() };
+        let permits = kelpie_log::Permits::new(start);
         let logs = Logs::with_permits(peers.clone(), identity.life, permits.clone());
         let catalog = Catalog::start(peers.clone(), logs.clone());
         let bounds = peers.rt().bounds();

@@ -1,7 +1,8 @@
-//! A writer that runs on while the other hosts are restored: `holder/src/fence.rs`.
+//! A writer that runs on while the other hosts are restored: `holder/src/fence.rs` and `log/src/writer/briefing.rs`.
 //!
 //! It has committed records that the restore undoes, and sends a change that would replace a restored block. It may
 //! pause anywhere. The restore reboots the keepers, which then confirm nothing, and the holder.
+//! It also offers a seat to a keeper, whose restored log its brief would replace.
 
 use stateright::{Model, Property};
 
@@ -16,6 +17,8 @@ pub enum Rule {
     RefuseWhileUnlisted,
     /// Nor then any that names an earlier epoch.
     RefuseEarlierEpochs,
+    /// A newcomer is briefed only once the old seats have stored the move.
+    BriefAfterOldSet,
 }
 
 pub const SUITE: Suite<(), Rule> = Suite {
@@ -25,6 +28,7 @@ pub const SUITE: Suite<(), Rule> = Suite {
         (Rule::ConfirmInEachEpoch, ()),
         (Rule::RefuseWhileUnlisted, ()),
         (Rule::RefuseEarlierEpochs, ()),
+        (Rule::BriefAfterOldSet, ()),
     ],
     harmless: &[],
     hunt: Search::BreadthFirst,
@@ -55,6 +59,10 @@ struct State {
     listed_in: Option<u8>,
     is_stored_after_reboot: bool,
     is_overwritten: bool,
+    /// A newcomer has answered an install, as a seat that it still is.
+    has_newcomer: bool,
+    /// The old seats have stored a roster that names it.
+    is_move_stored: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -65,6 +73,9 @@ enum Action {
     Confirm,
     Send,
     Arrive(u8),
+    Install,
+    StoreMove,
+    Brief,
     /// Only the holder does, and nothing is undone.
     Reboot,
     Restore,
@@ -87,6 +98,8 @@ impl Model for LateWriters {
 
     fn actions(&self, state: &State, actions: &mut Vec<Action>) {
         actions.extend([Action::Learn, Action::Send, Action::Reboot, Action::Restore]);
+        actions.push(if state.has_newcomer { Action::Brief } else { Action::Install });
+        actions.extend((state.has_newcomer && !state.is_restored).then_some(Action::StoreMove));
         if state.newest_epoch < EPOCHS {
             actions.push(Action::NextEpoch);
             actions.extend(state.listed_in.is_none().then_some(Action::List));
@@ -117,8 +130,14 @@ impl Model for LateWriters {
                 state.is_overwritten |= state.is_restored;
                 state.is_stored_after_reboot |= state.has_rebooted;
             }
+            Action::Install => (state.has_newcomer, state.is_move_stored) = (true, false),
+            Action::StoreMove => state.is_move_stored = true,
+            Action::Brief => {
+                self.require(Rule::BriefAfterOldSet, state.is_move_stored)?;
+                state.is_overwritten |= state.is_restored;
+            }
             Action::Reboot => (state.has_rebooted, state.listed_in) = (true, None),
-            Action::Restore => (state.is_restored, state.listed_in) = (true, None),
+            Action::Restore => (state.is_restored, state.listed_in, state.has_newcomer) = (true, None, false),
         }
         Some(state)
     }

@@ -65,9 +65,19 @@ impl Keeper {
 
     /// A host that is left out of a restore, and isn't rebooted, still has its seats. What its marks no longer name, the
     /// restored disks need. So after each start it asks once whether enough other keepers have their seats too.
+    /// One that has never stopped asks again while the epoch shows that they have rebooted, or are down.
     async fn rule_out_restore(&self, log: LogId) -> bool {
+        let view = self.peers.view();
+        let is_listed = view.keeper_incarnation(self.peers.me()) == Some(self.incarnation);
+        let is_outlived = |roster: &Roster| {
+            is_listed && !roster.survives(|seat| !seat.is_current(&view) || !view.is_up(seat.node))
+        };
+        let is_sure = |kept: &Kept| {
+            (kept.has_heard_writer || kept.has_heard_peers)
+                && !kept.duty.roster.as_ref().is_some_and(is_outlived)
+        };
         let roster = match self.logs.borrow().get(&log).filter(|kept| self.is_seated(kept)) {
-            Some(kept) if kept.has_heard_writer || kept.has_heard_peers => return true,
+            Some(kept) if is_sure(kept) => return true,
             kept => kept.and_then(|kept| kept.duty.roster.clone()),
         };
         let Some(roster) = roster else { return false };

@@ -309,6 +309,148 @@ fn a_node_that_never_stopped_overwrites_no_restored_block() {
     }
 }
 
+/// What makes the writer of a node that runs on offer seats to the restored hosts that start first.
+#[derive(Clone, Copy)]
+enum Vacancy {
+    /// Its client reads, and two keepers no longer answer as their seats.
+    TwoKeepers,
+    /// It was waiting for a newcomer, to replace a keeper that is draining.
+    Drain,
+}
+
+/// The disk's gateway runs on, with its client, while all other hosts' volumes go back. Two start before the rest.
+async fn restore_around_a_writer(
+    cluster: &Cluster,
+    vacancy: Vacancy,
+    last_wait: std::time::Duration,
+) -> LeftOut {
+    let node = save_older(cluster, false).await;
+    let backups = Vec::from_iter(cluster.nodes().map(|it| cluster.machine(it).drive().copy()));
+    let guest = cluster.server(node).open("disk").await.unwrap();
+    write_slots(&guest, SLOTS, NEWER).await;
+    cluster.sleep(last_wait).await;
+    let keepers = locate(cluster, "disk").await.0;
+    let (keepers, spares): (Vec<_>, Vec<_>) =
+        cluster.nodes().filter(|&it| it != node).partition(|it| keepers.contains(it));
+    let (first, rest) = match vacancy {
+        Vacancy::TwoKeepers => (keepers[..2].to_vec(), [&keepers[2..], &spares].concat()),
+        Vacancy::Drain => (spares, keepers),
+    };
+    first.iter().for_each(|&it| cluster.machine(it).power_cut());
+    if let Vacancy::Drain = vacancy {
+        let drain = ClusterCommand::Drain { node: cluster.member(rest[0]).name.clone(), on: true };
+        administer(cluster, drain).await;
+    }
+    rest.iter().for_each(|&it| cluster.machine(it).power_cut());
+    first.iter().chain(&rest).for_each(|&it| cluster.machine(it).drive().restore_volume(&backups[it]));
+    first.iter().for_each(|&it| cluster.start(it));
+    cluster.sleep(secs(1)).await;
+    match vacancy {
+        Vacancy::TwoKeepers => assert!(cluster.rt().timeout(secs(3), guest.read(0, BLOCK)).await.is_err()),
+        Vacancy::Drain => cluster.sleep(secs(3)).await,
+    }
+    drop(guest);
+    rest.iter().for_each(|&it| cluster.start(it));
+    confirm_if_asked(cluster).await;
+    LeftOut { node, backups }
+}
+
+fn keep_the_backup_beside_a_writer(vacancy: Vacancy, last_wait: std::time::Duration) {
+    for seed in 0..4 {
+        Cluster::simulate(seed, Layout::of(7), async |cluster| {
+            let left_out = restore_around_a_writer(&cluster, vacancy, last_wait).await;
+            keep(&cluster, cluster.nodes().filter(|&it| it != left_out.node)).await;
+            expect_whole(&cluster, OLDER).await;
+        });
+    }
+}
+
+/// Bug 3520.
+#[test]
+fn a_writer_that_never_stopped_hides_no_fork_by_seating_restored_keepers() {
+    keep_the_backup_beside_a_writer(Vacancy::TwoKeepers, BESIDE_ANCHORS.last_wait);
+}
+
+/// Bug 3520.
+#[test]
+fn a_writer_that_never_stopped_gives_its_mark_to_no_restored_keeper() {
+    keep_the_backup_beside_a_writer(Vacancy::TwoKeepers, 8 * QUIET);
+}
+
+/// Bug 3520.
+#[test]
+fn a_writer_that_never_stopped_gives_its_mark_to_no_restored_newcomer() {
+    keep_the_backup_beside_a_writer(Vacancy::Drain, 8 * QUIET);
+}
+
+/// Bug 3520.
+#[test]
+fn emptying_a_writer_that_never_stopped_ends_the_fork() {
+    Cluster::simulate(0, Layout::of(7), async |cluster| {
+        let left_out = restore_around_a_writer(&cluster, Vacancy::TwoKeepers, 8 * QUIET).await;
+        left_out.expect_a_fork(&cluster).await;
+        cluster.destroy(left_out.node);
+        left_out.start(&cluster).await;
+        administer(&cluster, ClusterCommand::AcceptLoss { lost: Vec::new() }).await;
+        expect_whole(&cluster, OLDER).await;
+    });
+}
+
+/// Bug 3522.
+#[test]
+fn the_checkpoint_of_a_node_that_never_stopped_frees_no_restored_block() {
+    for do_others_reboot in [false, true] {
+        let plan = Plan { stop: |_| {}, is_written_back: true, do_others_reboot, ..BESIDE_ANCHORS };
+        after_forks(4, plan, async |cluster, left_out| {
+            keep(cluster, cluster.nodes().filter(|&it| it != left_out.node)).await;
+            expect_whole(cluster, OLDER).await;
+        });
+    }
+}
+
+// Known issue: bug 3523.
+#[test]
+#[should_panic(expected = "Some(Err(Unknown))")]
+fn one_confirmation_is_enough_beside_a_node_that_never_stopped() {
+    for seed in 7..20 {
+        Cluster::simulate(seed, Layout::of(7), async |cluster| {
+            restore_around_a_writer(&cluster, Vacancy::Drain, 8 * QUIET).await;
+        });
+    }
+}
+
+// Known issue: bug 3521.
+#[test]
+#[should_panic(expected = "a write of the backup is lost")]
+fn a_writer_that_never_stopped_erases_no_restored_log_of_an_earlier_branch() {
+    Cluster::simulate(0, Layout::of(5), async |cluster| {
+        save_older(&cluster, true).await;
+        let guest = cluster.server(0).open("disk").await.unwrap();
+        (3..5).for_each(|it| cluster.machine(it).power_cut());
+        write_block(&guest, SLOTS * SLOT, OLDER).await;
+        (0..3).for_each(|it| cluster.machine(it).power_cut());
+        let backups = Vec::from_iter(cluster.nodes().map(|it| cluster.machine(it).drive().copy()));
+        cluster.nodes().for_each(|it| cluster.start(it));
+        cluster.sleep(secs(30)).await;
+
+        let guest = cluster.server(0).open("disk").await.unwrap();
+        write_slots(&guest, SLOTS, NEWER).await;
+        cluster.sleep(8 * QUIET).await;
+        (1..5).for_each(|it| cluster.machine(it).power_cut());
+        (1..5).for_each(|it| cluster.machine(it).drive().restore_volume(&backups[it]));
+        (1..3).for_each(|it| cluster.start(it));
+        cluster.sleep(secs(1)).await;
+        assert!(cluster.rt().timeout(secs(3), guest.read(0, BLOCK)).await.is_err());
+        drop(guest);
+        (3..5).for_each(|it| cluster.start(it));
+        confirm_if_asked(&cluster).await;
+        keep(&cluster, 1..5).await;
+        let guest = open(&cluster, "disk").await;
+        expect_slots(&guest, SLOTS, OLDER).await;
+        assert!(guest.read(SLOTS * SLOT, BLOCK).await == Ok(block(OLDER)), "a write of the backup is lost");
+    });
+}
+
 // Known issue: bug 3000.
 #[test]
 #[should_panic(expected = "undone writes are back")]
