@@ -764,5 +764,6 @@ Each bug that isn't fixed is among the [known issues](../../README.md#known-issu
 | [3521](3521-survivor-erases-an-earlier-branch.md) | a node that runs on through a restore erases restored logs of an earlier branch | **open** |
 | [3522](3522-survivor-s-checkpoint-frees-restored-blocks.md) | the checkpoint of a node that runs on through a restore has restored blocks freed | fixed |
 | [3523](3523-confirm-voter-must-be-run-twice.md) | `confirm-voter` must be run twice after a restore that interrupted an epoch | **open** |
+| [3530](3530-a-drain-holds-up-a-takeover.md) | a drain keeps logs from being taken over after a power cut and two losses | fixed |
 
 <!-- End of the list. -->

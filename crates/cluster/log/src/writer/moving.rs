@@ -132,9 +132,15 @@ impl Shared {
         });
         let offers = join_all(offers).await;
         let mut seats: Vec<_> = offers.iter().filter_map(|&(seat, _)| seat).collect();
+        // A keeper is spared because the sitting ones can commit without it, so they must stay until they have.
+        let needs_a_leaver = |seats: &[Seat]| {
+            seats.iter().filter(|seat| !gone.contains(seat) && view.is_up(seat.node)).count() < COPIES
+                && seats.len() < KEEPERS
+                && wanted.iter().any(|&node| self.must_spare(node))
+        };
         // Where a newcomer can't be had, somebody stays on: the set never shrinks for that.
         for &seat in &sitting {
-            if seats.len() < wanted.len() && may_stay_on(seat, &seats, &view) {
+            if (seats.len() < wanted.len() || needs_a_leaver(&seats)) && may_stay_on(seat, &seats, &view) {
                 seats.push(seat);
             }
         }

@@ -196,3 +196,26 @@ fn a_stop_beside_a_draining_host_is_explained_and_can_be_ended() {
         });
     }
 }
+
+/// The takeover spares the keeper that went back, and so can't commit without the one that is draining.
+#[test]
+fn a_drain_does_not_hold_up_a_takeover_after_a_power_cut_and_two_losses() {
+    let (emptied, draining, rolled_back) = (0, 1, 2);
+    Cluster::simulate(1, Layout::of(4), async |cluster| {
+        let backup = cluster.machine(rolled_back).drive().copy();
+        write_slots(&create(&cluster, "disk", 0).await, 2, 1).await;
+        cluster.nodes().for_each(|node| cluster.machine(node).power_cut());
+        cluster.destroy(emptied);
+        cluster.machine(rolled_back).drive().restore(&backup);
+        // No takeover gets its newcomer before the drain begins.
+        cluster.world.lose_calls_to(Some(kelpie_peers::Kind::Install as u8));
+        cluster.nodes().for_each(|node| cluster.start(node));
+        cluster.confirm_voters().await;
+        cluster.sleep(secs(10)).await;
+        let node = cluster.member(draining).name.clone();
+        administer(&cluster, ClusterCommand::Drain { node, on: true }).await;
+        cluster.sleep(secs(2)).await;
+        cluster.world.lose_calls_to(None);
+        expect_healing(&cluster, 1).await;
+    });
+}
