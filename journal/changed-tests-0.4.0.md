@@ -53,14 +53,14 @@ It ran only the tests that it changed or added, and took none of them to `c533d1
 
 ## From `177a5121` on: stripes, stamps, moves between threads, and drivers
 
-A model that wrote none of these changes read them, up to `dcd6ae87`, and listed the tests' names before and after. It ran nothing, so every verdict comes from reading.
+A model that wrote none of these changes read them, up to `e5294ae0`, and compared the tests' names. It ran nothing. The trials with striped disks are their author's, and [are recorded with the layout](disk-layout.md#ids). No mend below was in that commit.
 
 | Weaker | What was lost | The smallest mend |
 |---|---|---|
 | `following::such_a_keeper_costs_a_gateway_on_several_threads_no_more`, and the `threaded` profile | Their text is unchanged, but a simulated thread is never busy, so guests' disks gather on one after 2 s. That test's fault comes at 6 s. Bug 1383's test passes for the same reason. Three in four seeds still have disks on every thread, moving at random. | `set_busy_share(0.6)`, at which disks neither gather nor spread. |
-| `balance::unequal_hosts_fill_evenly_…` | Its disk of 4 GiB became 1,000 objects in as many partitions. The limits are the same, but nothing asks whether an ordinary striped disk fills unequal hosts with no refusal. The changelog admits the unevenness. | The old workload too, with every assertion but the spread. |
-| `branches::wear`, in three tests of limits after fifty power cuts | It runs only on scattered disks, though it picks no hosts. No reason is recorded, so a limit may fail on striped ones. | Run both layouts. |
-| Three tests of a drain's room in `removals`, two of a lost large write in `losses`, and two helpers in `unread_copies` | They too run only on scattered disks, with no cause recorded for each. Drains on three racks, and a lost staged write, are still tested on striped ones. The check of room goes by totals, which stripes fit less well. | Run both layouts. |
+| `balance::unequal_hosts_fill_evenly_…` | Its disk of 4 GiB became 1,000 objects in as many partitions. **That hid a real loss:** with the old workload, hosts end 61 to 89% full, where the limit is 5 points apart, though no write is refused. | The old workload as an expected failure, with the spread asserted last, and a listed bug. |
+| `branches::wear`, in three tests of limits after fifty power cuts | It runs only on scattered disks, though it picks no hosts. **One had missed its limit on a striped disk,** at 1.22 against 1.2. All three passed on one in a later trial. | Run both layouts. |
+| Three tests of a drain's room in `removals`, two of a lost large write in `losses`, and two helpers in `unread_copies` | They too were moved to scattered disks after they failed. **Four tests still fail on striped ones:** the three drains, since a host fills first, and one of `unread_copies`, which isn't traced. Nor are the failures of the others, which passed later. Drains on three racks, and a lost staged write, are still tested on striped ones. The check of room goes by totals, which stripes fit less well. | Run both layouts, and trace what fails. |
 | `salvage::early_returns`, two tests of `salvage::rejoining`, three of `replaced_blocks` and one of `branches` | Most need a slot on three given hosts, which a striped disk may lack. They are as strict for old disks, and say nothing of new ones. | Make disks until one has such a slot. |
 | The keeper's own tests | Only one seed in five is in format 11, and a test with a fixed seed has only stamps. A cluster runs that format until it is upgraded. | Loop over both where the seed is fixed. |
 
@@ -74,6 +74,7 @@ A model that wrote none of these changes read them, up to `dcd6ae87`, and listed
 | Bug 1060's expected failure | The nodes have half the CPU, since the old case now ends after 54 s of its 60. It fails in the same assertion. The old case is no longer run. |
 | Bugs 1728 and 2202 | Their expected failures became plain tests: one on eight seeds, the other with limits half as long. The second's is the only test's name that has gone. |
 | Bug 3302 | `an_evacuation_outlasts_the_reboot_of_its_newcomer` is unchanged, and passed by the luck of its seed. An expected failure over 80 worlds showed the bug, and is an ordinary test now that it is fixed. |
+| The fixes of bugs 3510, 3520, 3522 and 3530 | They only add tests, and a rule to a model. Bug 3523's expected failure takes any `Some(Err(Unknown))` in 13 seeds, so another command's could keep it passing. |
 | `mirrors`, `links` and `membership` on real processes | They find the inode's homes, a member to ask and a disk's shard in the new way. Their assertions are the same. |
 | `package` | It leaves out a capability that the machine withholds, so it may not exercise `CAP_SYS_RESOURCE`, which is new. |
 | `headroom`'s unit test | It follows the product's new constants. The scripts that time guests beside a repair are unchanged. |
