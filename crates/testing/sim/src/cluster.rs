@@ -53,6 +53,9 @@ fn usual_gateway_threads() -> usize {
     given.map_or(1, |count| count.parse().expect("KELPIE_SIM_GATEWAY_THREADS is a number"))
 }
 
+/// A gateway whose threads are this busy leaves its disks where they are. An idle one gathers them on one thread.
+pub const STEADY_BUSY_SHARE: f32 = 0.6;
+
 impl Layout {
     /// Each node on a host of its own.
     pub fn of(nodes: usize) -> Self {
@@ -369,6 +372,9 @@ impl Cluster {
     fn boot_with(&self, index: usize, config: Config) {
         let member = self.member(index);
         let process = member.machine.boot();
+        if usual_gateway_threads() > 1 {
+            process.set_busy_share(STEADY_BUSY_SHARE);
+        }
         member.node.take();
         member.process.replace(Some(process.clone()));
         process.rt().spawn(async move {

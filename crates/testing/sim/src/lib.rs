@@ -14,7 +14,7 @@ mod restores;
 pub mod storm;
 mod swarm;
 
-pub use cluster::{Cluster, Layout, Member, Server};
+pub use cluster::{Cluster, Layout, Member, STEADY_BUSY_SHARE, Server};
 pub use connection::{Connection, follow_to_its_thread};
 pub use guest::Guest;
 pub use kinds::{Kind, SWEEP};

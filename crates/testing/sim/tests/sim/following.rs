@@ -262,6 +262,7 @@ fn freeze_or_slow_each_keeper(gateway_threads: usize) {
             victim as u64,
             Layout { cache_size: 1 << 30, gateway_threads, ..Layout::of(6) },
             async |cluster| {
+                cluster.server(0).process.set_busy_share(kelpie_sim::STEADY_BUSY_SHARE);
                 let names: Vec<_> = (0..DISKS).map(|number| format!("disk{number}")).collect();
                 let guests = join_all(names.iter().map(|name| create(&cluster, name, 0))).await;
                 let waits_during = async |period| {
