@@ -754,6 +754,7 @@ Each bug that isn't fixed is among the [known issues](../../README.md#known-issu
 | [3301](3301-no-start-with-no-room-to-overwrite.md) | a node can't start while another program has filled a file system that copies on writing | **open** |
 | [3302](3302-a-log-leaves-its-third-keeper-with-room.md) | after an evacuation, a log can move back to keepers that are full | fixed |
 | [3340](3340-broken-link-forgotten.md) | a link that is broken is forgotten, and the only way round it is found up to 8 s late | fixed |
+| [3400](3400-few-stripes-fill-hosts-unevenly.md) | hosts with room for only a few dozen stripes fill unevenly | **open** |
 | [3420](3420-node-dies-as-its-device-grows.md) | a node that dies just as its device grows gives that device errors | **open** |
 | [3460](3460-a-huge-disk-stops-at-checkpoints.md) | a huge disk's writes stop for 200 ms whenever its inode is stored | fixed |
 | [3461](3461-audits-read-every-snapshot.md) | an idle disk with 1,000 snapshots keeps its holders busy for ever | fixed |

@@ -36,12 +36,9 @@ async fn fill_at(cluster: &Cluster, offsets: &[u64]) -> Guest {
     guest
 }
 
-#[test]
-fn unequal_hosts_fill_evenly_without_refusing_anything_and_then_the_weights_rest() {
+fn fill_unequal_hosts(offsets: Vec<u64>) {
     let drive_sizes = [600, 600, 600, 1200, 1200].map(|mib| mib * MIB).into();
     Cluster::simulate(1, Layout { drive_sizes, ..Layout::of(5) }, async |cluster| {
-        // Each object in a partition of its own. Hosts can't be evened out more finely than by partitions.
-        let offsets = Vec::from_iter((0..1000).map(|nth| nth / 32 * (100 << 30) + nth % 32 * SLOT));
         let guest = fill_at(&cluster, &offsets).await;
         cluster.sleep(secs(10)).await;
         let before = cluster.until_healthy(RECOVERY).await;
@@ -51,7 +48,6 @@ fn unequal_hosts_fill_evenly_without_refusing_anything_and_then_the_weights_rest
             Vec::from_iter(before.nodes.iter().map(percent_full)),
             before.epoch
         );
-        assert!(spread(&before) <= 5.0 && moved < 300, "{before:?}");
         cluster.start(4);
         cluster.sleep(secs(60)).await;
         let after = cluster.until_healthy(RECOVERY).await;
@@ -60,7 +56,21 @@ fn unequal_hosts_fill_evenly_without_refusing_anything_and_then_the_weights_rest
             assert_eq!(read_number(&guest, offset).await, 1, "wrong answer at {offset}");
         }
         expect_three_copies(&cluster, "disk").await;
+        assert!(spread(&before) <= 5.0 && moved < 300, "the hosts are uneven: {before:?}");
     });
+}
+
+/// Each object is in a partition of its own.
+#[test]
+fn unequal_hosts_fill_evenly_without_refusing_anything_and_then_the_weights_rest() {
+    fill_unequal_hosts(Vec::from_iter((0..1000).map(|nth| nth / 32 * (100 << 30) + nth % 32 * SLOT)));
+}
+
+// Known issue: bug 3400.
+#[test]
+#[should_panic(expected = "the hosts are uneven")]
+fn one_disks_stripes_fill_unequal_hosts_evenly() {
+    fill_unequal_hosts(Vec::from_iter((0..1000).map(|slot| slot * SLOT)));
 }
 
 #[test]

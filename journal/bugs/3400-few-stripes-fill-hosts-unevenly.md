@@ -1,0 +1,21 @@
+# Bug 3400: hosts with room for only a few dozen stripes fill unevenly
+
+Status: open.
+
+Harm: error.
+
+Known issue: Hosts that hold only a disk or two each can be tens of points apart in fullness, so one may fill while others have room.
+
+## How it showed
+
+In the simulator, when disks were first [striped](../disk-layout.md). Five hosts of 600 and 1,200 MiB had one disk's 1,000 MiB. They ended between 61 and 89% full, after 455 MiB had been moved. With a scattered disk they end within 5 points.
+
+## Cause
+
+Data moves in whole stripes, and there a stripe is a twentieth of a small host. New weights swap some stripes for others at random, and can't choose one. A stripe has at most 3.1 GiB besides its snapshots, so it is under a point of a host of 320 GiB.
+
+**Only thought about:** fitting the weights to the stripes that exist, which the surveyor would have to be told.
+
+## Tests
+
+`balance::one_disks_stripes_fill_unequal_hosts_evenly` is expected to fail, at its last step. Before that it shows that no write is refused, and that the weights rest.
