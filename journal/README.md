@@ -172,6 +172,8 @@ Each has the problem, the options and their figures, what was chosen, and what w
 | [promise-checks](promise-checks.md) | each promise's verdict, at each commit that was checked |
 | [check-of-guests-and-tools](check-of-guests-and-tools.md) | an outsider's saves, migrations, upgrades, imports, backups and bills, for 0.4.0 |
 | [folder-checks](folder-checks.md) | anchors, restores, given-up hosts and the upgrade to 0.4.0, tested from outside |
+| [outside-data-path](outside-data-path.md) | the stamped log, the short path, moves between threads and an upgrade, under power cuts |
+| [outside-layout-and-drivers](outside-layout-and-drivers.md) | striped disks, the drivers' API, devices, and restores around a running node |
 | [documents-and-promises](documents-and-promises.md) | where the manual of 0.2.0 contradicted or narrowed a promise, and what became of each |
 | [audit-results](audit-results.md) | runs up to the last release, with power cuts on separate machines |
 | [hunt](hunt.md) | which code has been read for more bugs |
