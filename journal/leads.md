@@ -63,6 +63,15 @@ None of these was run to a result.
 - Under storms, repair ran at 3.5 MiB/s a host, and ended only because the load did ([the rig](rig.md)).
 - The refactorings of `peers`, the gateway and the node were checked by the traces of 31, 44 and 28 seeds, and not of thousands.
 
+## From the work on the data path and the layout
+
+- With striped disks, `unread_copies::a_removal_does_not_count_on_a_last_copy…` lists a disk as losing last copies where it should be unexamined. It and [some other scripts](disk-layout.md) run only with the old layout, and weren't traced.
+- After bug 3221's later folders were emptied and every disk deleted, 1,461 copies were still there four minutes later, and `check` called none leaked. That was one run of [an outside check](outside-layout-and-drivers.md).
+- A gateway grew by 46 MB over 36,000 moves between threads, and was slowing.
+- Bug 2401's script of a resume that is cut short twice needed `accept-loss` in 2 of 8 other worlds. No write was lost.
+- Two spared keepers and a third that is down may hold a log up until that one returns or goes out (bug 3530).
+- At a load of 230 on 32 cores, the audit's `relapse` never became healthy, since write-back kept making patches. The same seed passed at a load of 75.
+
 ## The checks
 
 - A vhost-user guest's stamp has no model.
