@@ -16,4 +16,4 @@ A drive gives no sign of rot until the block is read, and reading 20 TB takes ho
 
 ## Tests
 
-`scrubbing::health_is_not_ok_over_rot_that_nothing_has_read` is expected to fail.
+`scrubbing::health_is_not_ok_over_rot_that_nothing_has_read` is expected to fail. It pauses the scrubber, whose round over so little data comes about every 20 s and could find the rot by luck.

@@ -162,6 +162,8 @@ fn a_guest_that_keeps_writing_to_one_slot_does_not_keep_the_scrubber_there() {
 #[should_panic(expected = "missing copies")]
 fn health_is_not_ok_over_rot_that_nothing_has_read() {
     Cluster::simulate(0, Layout::of(5), async |cluster| {
+        // A round over so little data comes every 20 s, where a full drive's takes days.
+        administer(&cluster, ClusterCommand::ScrubRate { rate: Some(0) }).await;
         write_block(&create(&cluster, "disk", 0).await, 0, 1).await;
         cluster.sleep(secs(60)).await;
         rot_block(&cluster, locate(&cluster, "disk").await.1[0], 1);
