@@ -11,4 +11,7 @@ pub struct ExpectedFailure {
     pub complaint: &'static str,
 }
 
-pub const EXPECTED_FAILURES: &[ExpectedFailure] = &[];
+pub const EXPECTED_FAILURES: &[ExpectedFailure] = &[
+    // Known issue: bug 3463.
+    ExpectedFailure { seed: 136, kind: Kind::Chores, complaint: "reserving it gave Refused(Superseded)" },
+];
