@@ -53,14 +53,13 @@ It ran only the tests that it changed or added, and took none of them to `c533d1
 
 ## From `177a5121` on: stripes, stamps, moves between threads, and drivers
 
-A model that wrote none of these changes read them, up to `e5294ae0`, and compared the tests' names. It ran nothing. The trials with striped disks are their author's, and [are recorded with the layout](disk-layout.md#ids). No mend below was in that commit.
+A model that wrote none of these changes read them, up to `e5294ae0`, and compared the tests' names. It ran nothing. The trials with striped disks are their author's, and [are recorded with the layout](disk-layout.md#ids). The first table has what is still weaker at `d5385adc`, and the last has the changes up to there.
 
 | Weaker | What was lost | The smallest mend |
 |---|---|---|
-| `following::such_a_keeper_costs_a_gateway_on_several_threads_no_more`, and the `threaded` profile | Their text is unchanged, but a simulated thread is never busy, so guests' disks gather on one after 2 s. That test's fault comes at 6 s. Bug 1383's test passes for the same reason. Three in four seeds still have disks on every thread, moving at random. | `set_busy_share(0.6)`, at which disks neither gather nor spread. |
-| `balance::unequal_hosts_fill_evenly_…` | Its disk of 4 GiB became 1,000 objects in as many partitions. **That hid a real loss:** with the old workload, hosts end 61 to 89% full, where the limit is 5 points apart, though no write is refused. | The old workload as an expected failure, with the spread asserted last, and a listed bug. |
+| Bug 1383's test, `confirming::reads_on_several_gateway_threads_…` | Its text is unchanged, but a simulated thread is never busy, so guests' disks gather on one after 2 s. `following::such_a_keeper_…` and the `threaded` profile had the same flaw, and are mended. Three in four seeds still have disks on every thread, moving at random. | `set_busy_share(STEADY_BUSY_SHARE)`, as in those two. |
 | `branches::wear`, in three tests of limits after fifty power cuts | It runs only on scattered disks, though it picks no hosts. **One had missed its limit on a striped disk,** at 1.22 against 1.2. All three passed on one in a later trial. | Run both layouts. |
-| Three tests of a drain's room in `removals`, two of a lost large write in `losses`, and two helpers in `unread_copies` | They too were moved to scattered disks after they failed. **Four tests still fail on striped ones:** the three drains, since a host fills first, and one of `unread_copies`, which isn't traced. Nor are the failures of the others, which passed later. Drains on three racks, and a lost staged write, are still tested on striped ones. The check of room goes by totals, which stripes fit less well. | Run both layouts, and trace what fails. |
+| Three tests of a drain's room in `removals`, two of a lost large write in `losses`, and two helpers in `unread_copies` | They too were moved to scattered disks after they failed. **Four tests still fail on striped ones:** the three drains, since a host fills first, and one of `unread_copies`, which isn't traced. Those four worlds are neither run nor listed as bugs. The others passed later, and only one has a likely cause, bug 3541. Drains on three racks, and a lost staged write, are still tested on striped ones. The check of room goes by totals, which stripes fit less well. | Run both layouts, and trace what fails. |
 | `salvage::early_returns`, two tests of `salvage::rejoining`, three of `replaced_blocks` and one of `branches` | Most need a slot on three given hosts, which a striped disk may lack. They are as strict for old disks, and say nothing of new ones. | Make disks until one has such a slot. |
 | The keeper's own tests | Only one seed in five is in format 11, and a test with a fixed seed has only stamps. A cluster runs that format until it is upgraded. | Loop over both where the seed is fixed. |
 
@@ -80,3 +79,15 @@ A model that wrote none of these changes read them, up to `e5294ae0`, and compar
 | `headroom`'s unit test | It follows the product's new constants. The scripts that time guests beside a repair are unchanged. |
 | Damage to a keeper's files | The helpers look past the stamps, and still fail if they find no block. |
 | The audit, the models, the fuzzers, `scripts/test` and nextest's profiles | They only gained: a mode, a scenario, two models, two kinds of call and a linter. |
+
+Another such model read `e5294ae0..d5385adc`, and ran nothing. No limit was loosened, and no product code changed: **bugs 3400, 3463, 3540 and 3541 were listed, and not fixed.** The world that first showed each is still run, as an expected failure.
+
+| Change | Verdict |
+|---|---|
+| `balance::unequal_hosts_fill_evenly_…`, [bug 3400](bugs/3400-few-stripes-fill-hosts-unevenly.md) | **The passing test keeps its changed workload,** 1,000 objects in as many partitions, which had hidden that one disk leaves hosts 61 to 89% full. The old workload and seed are back as an expected failure, which checks the data first. One assertion holds both the spread and the MiB moved, and nothing bounds how far it misses either. |
+| `unread_copies::a_host_that_did_not_survive_…`, [bug 3541](bugs/3541-torn-overwrite-refuses-a-removal.md) | **A seed was changed instead of the system:** a home's removal went from 0 to 1, and 7 seeds of 30 fail. Seed 0 is an expected failure, and also runs with `--yes`. Each removal that succeeds now reads the data back, which is stricter. Nine more failing worlds were seen, and are on the page but in no test. In three the host is no home. At least three took the data for lost, and none of the nine was traced. |
+| `links::a_gateway_that_is_cut_off_…`, [bug 3540](bugs/3540-lookup-waits-for-a-detour.md) | **Seed 8 left the passing test, and a fix that worked was reverted,** so S3 is broken. That seed must now take from 5 to 6 s, after the fence and the data are checked. The other eleven have the same cuts and limit. |
+| `--chores`, seed 136, [bug 3463](bugs/3463-a-withdrawal-supersedes-the-next-attach.md) | The judge is unchanged. The sweep runs the seed, and fails if it passes or lacks that complaint. Its world goes unchecked after the refusal. No script shows the bug, and its cause is only from reading. |
+| Bug 2491's expected failure | **Its workload was changed to keep it failing:** the scrubber, which could find the rot by luck, is paused. The seed and assertion are the same, but quicker scrubbing can no longer make it pass. |
+| `following::such_a_keeper_…`, and the `threaded` profile | As strict as before disks could move: at a busy share of 0.6 they neither gather nor spread. Nothing asserts that they are on several threads. |
+| Format 12's record | It follows `PageWriter`'s change into `fill_pages`, which by reading writes the same bytes. |
