@@ -760,6 +760,7 @@ Each bug that isn't fixed is among the [known issues](../../README.md#known-issu
 | [3461](3461-audits-read-every-snapshot.md) | an idle disk with 1,000 snapshots keeps its holders busy for ever | fixed |
 | [3462](3462-relayed-pings-fill-a-lane.md) | relayed pings to dead hosts fill a live node's lane | fixed |
 | [3463](3463-a-withdrawal-supersedes-the-next-attach.md) | a late withdrawal from a removed node supersedes the next attach | **open** |
+| [3464](3464-a-mend-asks-for-more-than-a-reply-holds.md) | a mend asks for more blocks than a scaled reply holds | fixed |
 | [3500](3500-late-copy-withdraws-anothers-part.md) | a late copy of `disk migrate` detaches another command's part at a removed node | fixed |
 | [3510](3510-full-keepers-are-asked-before-a-newcomer.md) | an evacuation can go on asking full keepers, and never its newcomer | fixed |
 | [3520](3520-survivor-seats-restored-keepers.md) | a node that runs on through a restore gives its undone history to restored keepers | fixed |

@@ -13,6 +13,8 @@ use crate::messages::{Doubt, FindDamage, Inspect, Inspected, RESEND_BLOCKS, Rese
 use crate::policies::MENDING;
 use crate::{Auditor, Holder, NEAR_NODES};
 
+/// The most that a block takes in a reply, with its position and checksum.
+const RESENT_BLOCK_BYTES: usize = kelpie_types::BLOCK_SIZE + 48;
 const INTERVAL: Duration = Duration::from_secs(1);
 /// Patches are normal while recovery is at work, so they are looked into only this many intervals apart.
 const PATCH_INTERVALS: u32 = 5;
@@ -134,7 +136,8 @@ impl Holder {
 
     pub(super) async fn mend_from(&self, source: NodeId, object: ObjectId) {
         let transfer = self.store.transfer(object);
-        for wanted in self.store.damaged_blocks(object).await.chunks(RESEND_BLOCKS) {
+        let blocks_in_reply = self.peers.rt().bounds().message_bytes / RESENT_BLOCK_BYTES;
+        for wanted in self.store.damaged_blocks(object).await.chunks(RESEND_BLOCKS.min(blocks_in_reply)) {
             let Some(mut blocks) = self.blocks_from(source, object, wanted).await else { break };
             // One that has replaced the damaged block is no proof that nothing needs that.
             blocks.retain(|block| {
