@@ -36,7 +36,7 @@ The rule adds no message, and no move could end without that quorum anyway. It c
 
 ## What is left
 
-The install itself can erase a log: [bug 3521](3521-survivor-erases-an-earlier-branch.md).
+Before format 12, the install itself can erase a log: [bug 3521](3521-survivor-erases-an-earlier-branch.md).
 
 Three cases were only reasoned. A restored host that was no keeper is briefed at once, if the epoch lists it and still shows three of the old seats running, though their hosts have yet to start. So is a newcomer of an evacuation, which must be able to end without its first set. And a gateway of 0.3.0 doesn't keep the rule.
 

@@ -764,7 +764,7 @@ Each bug that isn't fixed is among the [known issues](../../README.md#known-issu
 | [3500](3500-late-copy-withdraws-anothers-part.md) | a late copy of `disk migrate` detaches another command's part at a removed node | fixed |
 | [3510](3510-full-keepers-are-asked-before-a-newcomer.md) | an evacuation can go on asking full keepers, and never its newcomer | fixed |
 | [3520](3520-survivor-seats-restored-keepers.md) | a node that runs on through a restore gives its undone history to restored keepers | fixed |
-| [3521](3521-survivor-erases-an-earlier-branch.md) | a node that runs on through a restore erases restored logs of an earlier branch | **open** |
+| [3521](3521-survivor-erases-an-earlier-branch.md) | a node that runs on through a restore erases restored logs of an earlier branch | **partly fixed** |
 | [3522](3522-survivor-s-checkpoint-frees-restored-blocks.md) | the checkpoint of a node that runs on through a restore has restored blocks freed | fixed |
 | [3523](3523-confirm-voter-must-be-run-twice.md) | `confirm-voter` must be run twice after a restore that interrupted an epoch | **open** |
 | [3530](3530-a-drain-holds-up-a-takeover.md) | a drain keeps logs from being taken over after a power cut and two losses | fixed |

@@ -29,6 +29,8 @@ pub enum Feature {
     Provisioning,
     /// Disks whose ids say that they are striped, and the catalog's record that hands such an id out.
     StripedDisks,
+    /// A keeper that may have been restored erases a log of another branch only for a writer that has been confirmed since.
+    ConfirmedInstalls,
 }
 
 impl Feature {
@@ -41,6 +43,7 @@ impl Feature {
             Self::Provisioning => 12,
             Self::Machines | Self::Devices => 12,
             Self::StripedDisks => 12,
+            Self::ConfirmedInstalls => 12,
             Self::LeakedSecrets | Self::FreshTokens => 12,
         }
     }

@@ -2,7 +2,8 @@
 //!
 //! It has committed records that the restore undoes, and sends a change that would replace a restored block. It may
 //! pause anywhere. The restore reboots the keepers, which then confirm nothing, and the holder.
-//! It also offers a seat to a keeper, whose restored log its brief would replace.
+//! It also offers a seat to a keeper, whose restored log its brief would replace. If that is of an earlier branch, the
+//! install itself would erase it: `log/src/keeper/acceptor.rs`.
 
 use stateright::{Model, Property};
 
@@ -19,6 +20,10 @@ pub enum Rule {
     RefuseEarlierEpochs,
     /// A newcomer is briefed only once the old seats have stored the move.
     BriefAfterOldSet,
+    /// A keeper that has gone back erases another branch only for a writer that the old seats have confirmed.
+    ConfirmBeforeErasing,
+    /// That install names the seat that the keeper had before the confirmation.
+    NameReplacedSeat,
 }
 
 pub const SUITE: Suite<(), Rule> = Suite {
@@ -29,6 +34,8 @@ pub const SUITE: Suite<(), Rule> = Suite {
         (Rule::RefuseWhileUnlisted, ()),
         (Rule::RefuseEarlierEpochs, ()),
         (Rule::BriefAfterOldSet, ()),
+        (Rule::ConfirmBeforeErasing, ()),
+        (Rule::NameReplacedSeat, ()),
     ],
     harmless: &[],
     hunt: Search::BreadthFirst,
@@ -63,6 +70,19 @@ struct State {
     has_newcomer: bool,
     /// The old seats have stored a roster that names it.
     is_move_stored: bool,
+    /// The keeper has gone back to an earlier branch, alone or with the others.
+    has_earlier_branch: bool,
+    /// The writer has asked for its seat, and whether that is still the one.
+    knows_seat: Option<bool>,
+    is_confirmed_since_asking: bool,
+    has_erased_stray: bool,
+}
+
+impl State {
+    fn take_keeper_back(&mut self) {
+        (self.has_earlier_branch, self.has_newcomer) = (true, false);
+        self.knows_seat = self.knows_seat.map(|_| false);
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -76,6 +96,10 @@ enum Action {
     Install,
     StoreMove,
     Brief,
+    /// Only the keeper does, and nothing is undone.
+    GoBack,
+    AskSeat,
+    Erase,
     /// Only the holder does, and nothing is undone.
     Reboot,
     Restore,
@@ -100,6 +124,8 @@ impl Model for LateWriters {
         actions.extend([Action::Learn, Action::Send, Action::Reboot, Action::Restore]);
         actions.push(if state.has_newcomer { Action::Brief } else { Action::Install });
         actions.extend((state.has_newcomer && !state.is_restored).then_some(Action::StoreMove));
+        actions.push(if state.has_earlier_branch { Action::AskSeat } else { Action::GoBack });
+        actions.extend((state.has_earlier_branch && state.knows_seat.is_some()).then_some(Action::Erase));
         if state.newest_epoch < EPOCHS {
             actions.push(Action::NextEpoch);
             actions.extend(state.listed_in.is_none().then_some(Action::List));
@@ -117,7 +143,10 @@ impl Model for LateWriters {
                 state.listed_in = Some(state.newest_epoch);
             }
             Action::Learn => state.writer_s_epoch = state.newest_epoch,
-            Action::Confirm => state.confirmed_in = Some(state.writer_s_epoch),
+            Action::Confirm => {
+                state.confirmed_in = Some(state.writer_s_epoch);
+                state.is_confirmed_since_asking = true;
+            }
             Action::Send => {
                 self.require(Rule::ConfirmInEachEpoch, state.confirmed_in == Some(state.writer_s_epoch))?;
                 state.in_flight |= 1 << state.writer_s_epoch;
@@ -137,7 +166,19 @@ impl Model for LateWriters {
                 state.is_overwritten |= state.is_restored;
             }
             Action::Reboot => (state.has_rebooted, state.listed_in) = (true, None),
-            Action::Restore => (state.is_restored, state.listed_in, state.has_newcomer) = (true, None, false),
+            Action::GoBack => state.take_keeper_back(),
+            Action::AskSeat => (state.knows_seat, state.is_confirmed_since_asking) = (Some(true), false),
+            Action::Erase => {
+                self.require(Rule::ConfirmBeforeErasing, state.is_confirmed_since_asking)?;
+                self.require(Rule::NameReplacedSeat, state.knows_seat == Some(true))?;
+                state.has_earlier_branch = false;
+                state.is_overwritten |= state.is_restored;
+                state.has_erased_stray |= !state.is_restored;
+            }
+            Action::Restore => {
+                (state.is_restored, state.listed_in) = (true, None);
+                state.take_keeper_back();
+            }
         }
         Some(state)
     }
@@ -147,6 +188,9 @@ impl Model for LateWriters {
             Property::always("no restored block is replaced", |_, state: &State| !state.is_overwritten),
             Property::sometimes("a rebooted holder takes write-back", |_, state: &State| {
                 state.is_stored_after_reboot
+            }),
+            Property::sometimes("a keeper that went back alone is seated", |_, state: &State| {
+                state.has_erased_stray
             }),
         ]
     }

@@ -6,12 +6,15 @@
 use std::rc::Rc;
 
 use kelpie_env::sabotage::{Rule, broken};
+use kelpie_epoch::Feature;
 use kelpie_types::{LogId, NodeId};
 
 use super::Keeper;
 use super::kept::Kept;
 use crate::claim::Claim;
-use crate::messages::{Ask, AskWithEnd, Authority, Brief, Dismiss, Holdings, Install, Refusal, Standing};
+use crate::messages::{
+    Ask, AskWithEnd, Authority, Brief, ConfirmedInstall, Dismiss, Holdings, Install, Refusal, Standing,
+};
 use crate::record::Generation;
 use crate::roster::{Roster, Seat};
 
@@ -62,7 +65,7 @@ impl Keeper {
             stranding: kept.note(),
             epoch,
             is_unlisted,
-            started_on_copy: self.started_on_copy || kept.is_from_copy(),
+            started_on_copy: self.may_be_restored(kept),
             is_attested: (self.is_attested)() && !kept.duty.is_end_in_doubt,
             writer: kept.duty.writer,
             room,
@@ -70,7 +73,37 @@ impl Keeper {
         }
     }
 
+    fn may_be_restored(&self, kept: &Kept) -> bool {
+        self.started_on_copy || kept.is_from_copy()
+    }
+
+    /// Whether the install would erase what may be a backup's last copy. Its writer may have run on through the restore.
+    fn would_erase_backup(&self, kept: &Kept, install: &Install) -> bool {
+        !install.is_creation
+            && !kept.is_on(install.branch)
+            && kept.mark.is_some()
+            && self.may_be_restored(kept)
+            && self.peers.view().allows(Feature::ConfirmedInstalls)
+    }
+
     pub(super) async fn install(self: Rc<Self>, from: NodeId, install: Install) -> Result<Seat, Refusal> {
+        self.install_over(None, from, install).await
+    }
+
+    pub(super) async fn confirmed_install(
+        self: Rc<Self>,
+        from: NodeId,
+        ConfirmedInstall { install, replaces }: ConfirmedInstall,
+    ) -> Result<Seat, Refusal> {
+        self.install_over(Some(replaces), from, install).await
+    }
+
+    async fn install_over(
+        &self,
+        replaces: Option<Seat>,
+        from: NodeId,
+        install: Install,
+    ) -> Result<Seat, Refusal> {
         let is_new = !self.logs.borrow().contains_key(&install.log);
         if is_new && !self.make_room(0, || Claim::Grow).await {
             return Err(Refusal::NoRoom);
@@ -88,6 +121,10 @@ impl Keeper {
                 return Err(Refusal::Fenced(kept.duty.promised));
             }
             kept.check_rank(install.branch, install.stamp.generation)?;
+            let seat = kept.duty.tenure.map(|tenure| self.seat(tenure));
+            if self.would_erase_backup(kept, &install) && replaces != seat {
+                return Err(Refusal::Exists);
+            }
             let tenure = kept.join(&self.wal, install.branch, || self.peers.rt().random());
             (kept.duty.promised, kept.duty.writer) = (install.stamp.generation, Some(from));
             kept.hear_writer(self.peers.rt().now());

@@ -98,6 +98,7 @@ impl Keeper {
         peers.serve(&keeper, Self::ask);
         peers.serve(&keeper, Self::ask_with_end);
         peers.serve(&keeper, Self::install);
+        peers.serve(&keeper, Self::confirmed_install);
         peers.serve(&keeper, Self::brief);
         peers.serve_directly(&keeper, Self::append);
         peers.serve_directly(&keeper, Self::confirm);

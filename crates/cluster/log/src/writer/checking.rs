@@ -7,14 +7,15 @@ use bytes::Bytes;
 use futures::StreamExt;
 use futures::channel::mpsc;
 use futures::future::join_all;
+use futures::stream::FuturesUnordered;
 use kelpie_env::FULL_PACKET;
 use kelpie_peers::{Call, Once};
 
 use super::members::Member;
 use super::{Shared, Writer};
 use crate::PATIENCE;
-use crate::messages::Confirm;
-use crate::roster::Seat;
+use crate::messages::{Confirm, Refusal};
+use crate::roster::{Seat, quorum_size};
 
 /// A writer has this many tries, this far apart, to show that it isn't cut off.
 const TRIES: u32 = 4;
@@ -118,8 +119,26 @@ impl Shared {
         }
     }
 
+    /// Whether a quorum of the committing set answers as its seats, from now on. A move's destination has no say, since
+    /// the install that this is for may be to replace it.
+    pub(super) async fn is_confirmed_by_old_set(&self) -> bool {
+        let set = self.state.borrow().roster.committing_set().to_vec();
+        let seats = set.iter().filter(|seat| seat.is_filled());
+        let mut answers = FuturesUnordered::from_iter(seats.map(|&seat| self.ask_consent(seat, false)));
+        let mut lacking = quorum_size(&set);
+        while lacking > 0 {
+            let Some(answer) = answers.next().await else { return false };
+            lacking -= usize::from(answer.is_some_and(|replies| replies == [Ok(())]));
+        }
+        !self.is_deposed()
+    }
+
     /// Says whether the seat's node answered at all.
     async fn check(&self, seat: Seat, direct: bool) -> bool {
+        self.ask_consent(seat, direct).await.is_some()
+    }
+
+    async fn ask_consent(&self, seat: Seat, direct: bool) -> Option<Vec<Result<(), Refusal>>> {
         // Records that are waiting may be stuck on a path that carries only small packets. Keepers that
         // are full, or slow to sync, answer this as promptly as ever.
         let has_records_waiting = {
@@ -129,12 +148,10 @@ impl Shared {
         let padding =
             if direct && has_records_waiting { Bytes::from_static(&FULL_PACKET) } else { Bytes::new() };
         let confirm = Confirm { logs: vec![self.authority(seat)], direct, padding, consents: Vec::new() };
-        let Ok(replies) = self.logs.peers().call(seat.node, confirm.with(Once(PATIENCE))).await else {
-            return false;
-        };
+        let replies = self.logs.peers().call(seat.node, confirm.with(Once(PATIENCE))).await.ok()?;
         if let Some(&Err(refusal)) = replies.first() {
             self.refused(seat, refusal);
         }
-        true
+        Some(replies)
     }
 }

@@ -419,11 +419,21 @@ fn one_confirmation_is_enough_beside_a_node_that_never_stopped() {
     }
 }
 
+/// Bug 3521.
+#[test]
+fn a_writer_that_never_stopped_erases_no_restored_log_of_an_earlier_branch() {
+    restore_an_earlier_branch_around_a_writer(Layout::of(5));
+}
+
 // Known issue: bug 3521.
 #[test]
 #[should_panic(expected = "a write of the backup is lost")]
-fn a_writer_that_never_stopped_erases_no_restored_log_of_an_earlier_branch() {
-    Cluster::simulate(0, Layout::of(5), async |cluster| {
+fn a_writer_that_never_stopped_erases_no_restored_log_of_format_11() {
+    restore_an_earlier_branch_around_a_writer(Layout { newest_format: 11, ..Layout::of(5) });
+}
+
+fn restore_an_earlier_branch_around_a_writer(layout: Layout) {
+    Cluster::simulate(0, layout, async |cluster| {
         save_older(&cluster, true).await;
         let guest = cluster.server(0).open("disk").await.unwrap();
         (3..5).for_each(|it| cluster.machine(it).power_cut());
