@@ -20,7 +20,7 @@ A record is on three keepers. If those were the two and the survivor, whose side
 A keeper that started on a copy, or behind its anchor, refuses an install that would erase a log of another branch. It uses the refusal `Exists`, which only a creation got before.
 The writer then asks for that keeper's seat, has a quorum of its old set confirm it, and sends a `ConfirmedInstall` that names the seat. Restored keepers confirm nothing as their old seats, so a survivor gets no further. A later restore changes the seat, so the proof can't outlive it.
 
-That costs three more round trips, only where an install would erase such a log. Plain seeds 0 to 23 keep their traces. The model `late_writers` has a counterexample without the confirmation, and another without the seat's name.
+That costs three more round trips, only where an install would erase such a log. It changed the traces of 3 of the first 200 plain seeds (128, 145 and 183), and of 6 of the first 16 with `--restores`. All of them pass. The model `late_writers` has a counterexample without the confirmation, and another without the seat's name.
 
 | Option | |
 |---|---|
