@@ -1,7 +1,7 @@
 # The slowest writes wait for a short burst of large ones
 
 **The problem.** The main number was 42 to 59 ms, for a goal of 10. [Samples](where-the-time-goes.md) said that slow requests were staging, but not whose, or where.
-**The goal is missed.** These changes took the p99 with no fault from about 31 ms to about 22, and a repair from 39 s to 28 or 32 in the nearest builds. Every figure here is a single run.
+**The goal is missed.** These changes took the p99 with no fault from about 31 ms to about 22, and a repair from 40 s to 29. Every figure here is a single run, and [the final build has three](where-the-time-goes.md#after-the-work-on-it).
 
 ## Method
 
@@ -89,10 +89,10 @@ So write-back now goes before fills, which get every fourth batch. And write-bac
 | … no cut | D | 39; 63 | 49 | 34.0 |
 | … no cut, and no scheduler | D | 35; 42 | 107 | 28.2 |
 
-**D's cores waited 150 to 270 s for their host in each run,** against 1 to 6 on the others, so its waits show only that nothing stalls. What was kept is nearest to the last row: a cut at 250 ms, and no holding back of a batch of a MiB. That exact mix wasn't timed here.
+**D's cores waited 150 to 270 s for their host in each run,** against 1 to 6 on the others, so its waits show only that nothing stalls. What was kept is nearest to the last row: a cut at 250 ms, and no holding back of a batch of a MiB. That mix then had 94 to 112 MiB/s in three runs.
 A host reached 125 MB/s, and the unluckiest of 600 needs 240. The writer bounds it, since it stores one batch at a time. Fills could overlap as staged writes do.
 
-## Storms are no better, and may be worse
+## Storms are hardly better
 
 | Disks of 32 MiB | p99 before; after, s | Longest, s | Repair, MiB/s a host |
 |---|--:|--:|--:|
@@ -102,8 +102,9 @@ A host reached 125 MB/s, and the unluckiest of 600 needs 240. The writer bounds 
 | [0.3.0](rig.md#every-run-of-030), on another VM, with disks of 64 MiB | 1.6 to 2.3; 1.5 to 3.4 | 53 to 67 | 3.5 |
 
 Nearly all of the slowest 1% are the busiest database's, which falls seconds behind. Off the grid its writes share blocks, so they go in a chain, and in the last run each waited 65 ms for its edges.
-We suspect that its deep queue has its 32 KiB writes staged, at 25 ms each beside a storm, which keeps the queue deep. That wasn't tested, and 0.3.0 wasn't run beside these.
+We suspect that its deep queue has its 32 KiB writes staged, at 25 ms each beside a storm, which keeps the queue deep. That wasn't tested.
+The final build then ran once beside 0.3.0, at half length: a p99 after the freeze of 2.3 s against 2.5, a longest wait of 12 s against 34, and 12 MiB/s of repair against 4.7. A backlog grows with the run, so the table may still show a cost at full length.
 
 ## Not done
 
-`six-hosts:drive` and its capped form weren't run. Hedges of long reads keep the bound that they had, 2 MiB under way for each thread, and have no budget over time.
+Nothing here was tried on `six-hosts:drive` or its capped form, and [their one run each](../docs/performance.md#other-rows-in-short-runs) was worse. If the drive's own stalls weren't the cause, suspect three long batches and a quicker repair in the queue that the logs share. Hedges of long reads keep the bound that they had, 2 MiB under way for each thread, and have no budget over time.

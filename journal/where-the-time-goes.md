@@ -69,3 +69,21 @@ The repair's is the 8 s of `--repair-after`, and the bytes that were copied at t
 - **`spread` shows what an I/O costs:** 2.2 calls, 1.6 flushes, 10 context switches, and 14 bytes to drives for each written, of which the log has 10.5. Holders have a third of the CPU, and keepers a quarter.
 
 So by these figures the order is: the path of a commit, staging in a surge, and the repair's pace. None of them needs more hardware.
+
+## After the work on it
+
+`dcd6ae87` took turns with 0.3.0 in `six-hosts:devices`, both as plain release builds. [The manual](../docs/performance.md#the-main-number) has the waits, and [another page](surges.md) the traces.
+
+| Seed; build | The VM's wait for its host, s | p99 before; after, ms | Three copies, s | CPU before; after, µs | Busiest thread before; while copying, % | Requests of 10 ms or more, after the fault: staging; commit, % |
+|---|--:|--:|--:|--:|--:|--:|
+| 1; 0.3.0 | 200 | 987; 93 | 41.6 | 612; 657 | 53; 60 | 37; 53 |
+| 1; new | 63 | 34; 45 | 30.6 | 531; 652 | 52; 75 | 41; 48 |
+| 2; 0.3.0 | 31 | 53; 53 | 39.8 | 609; 646 | 59; 65 | 66; 25 |
+| 2; new | 0.9 | 21; 22 | 27.9 | 510; 600 | 54; 79 | 71; 22 |
+| 3; 0.3.0 | 3.3 | 60; 61 | 40.0 | 611; 648 | 60; 64 | 56; 31 |
+| 3; new | 1.8 | 25; 29 | 28.9 | 526; 609 | 53; 77 | 65; 25 |
+
+Only the third pair was quiet on both sides, and 0.3.0 had the longer wait for the host in all three. **The order of causes hasn't changed:** slow requests still mostly stage, and the typical write, at 3.5 ms, is still 17 times its limit.
+The repair now ends within the load, and brings the busiest thread near to full.
+
+[Short runs of the other rows](../docs/performance.md#other-rows-in-short-runs) leave two questions. Both runs on a shared drive met stalls of it, and were far worse than 0.3.0's. And a quiet disk's p99 beside a busy one was 25 ms in one run of two. Neither was repeated or traced.
