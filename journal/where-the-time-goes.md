@@ -86,4 +86,4 @@ So by these figures the order is: the path of a commit, staging in a surge, and 
 Only the third pair was quiet on both sides, and 0.3.0 had the longer wait for the host in all three. **The order of causes hasn't changed:** slow requests still mostly stage, and the typical write, at 3.5 ms, is still 17 times its limit.
 The repair now ends within the load, and brings the busiest thread near to full.
 
-[Short runs of the other rows](../docs/performance.md#other-rows-in-short-runs) leave two questions. Both runs on a shared drive met stalls of it, and were far worse than 0.3.0's. And a quiet disk's p99 beside a busy one was 25 ms in one run of two. Neither was repeated or traced.
+[Short runs of the other rows](../docs/performance.md#other-rows-in-short-runs) leave two questions. Both first runs on a shared drive met stalls of it, and were far worse than 0.3.0's. Three more pairs went the other way, but the capped row's one bad run wasn't repeated. Nor was a quiet disk's p99 of 25 ms beside a busy one, in one run of two.
