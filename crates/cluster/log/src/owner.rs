@@ -90,8 +90,10 @@ impl Logs {
                 busy_pause = (2 * busy_pause).min(PAUSE_MAX.max(4 * self.peers().fleet_pause(owner)));
                 continue;
             }
-            // A keeper has just left the log to this writer, so the epoch may be wrong about it.
-            let may_be_alive = was_turned_away && outcome.is_err() && !self.peers().view().is_up(owner);
+            // A keeper has just left the log to this writer, so the epoch may be wrong about it, or only the link broken.
+            let may_be_alive = was_turned_away
+                && outcome.is_err()
+                && (!self.peers().view().is_up(owner) || self.is_shard_beyond_a_cut(log, owner));
             was_turned_away = outcome.is_ok();
             if may_be_alive {
                 let call = Box::pin(self.call_by_way_of_keepers(log, owner, request, deadline));
@@ -123,6 +125,16 @@ impl Logs {
             }
         }
         Err(unanswered)
+    }
+
+    /// A detour takes 3 s to find, and a takeover that must first look its disk's name up can't spare them.
+    /// In congestion the writer is more likely to be late, and relayed calls would only add to the load.
+    fn is_shard_beyond_a_cut(&self, log: LogId, writer: NodeId) -> bool {
+        let peers = self.peers();
+        log.disk().is_none()
+            && peers.silence(writer) >= 2 * OWNER_SILENCE
+            && !peers.is_relayed(writer)
+            && !peers.is_congested()
     }
 
     /// The keeper that left the log to the writer has heard from it, so one of them is likely to reach it.

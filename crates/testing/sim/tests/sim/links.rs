@@ -138,9 +138,8 @@ fn a_gateway_that_is_cut_off_from_most_keepers_cannot_keep_its_disk_by_relays() 
     (0..12).filter(|&seed| seed != LATE_LOOKUP).for_each(take_over_across_a_cut);
 }
 
-// Known issue: bug 3540.
+/// Bug 3540.
 #[test]
-#[should_panic(expected = "the takeover took 5.")]
 fn a_disk_is_taken_over_in_time_although_its_name_is_beyond_the_cut_too() {
     take_over_across_a_cut(LATE_LOOKUP);
 }
