@@ -1,10 +1,6 @@
 # Bug 3463: a late withdrawal from a removed node supersedes the next attach
 
-Status: open.
-
-Harm: error.
-
-Known issue: If a node is removed while a disk is being attached there, the next `disk attach` or `disk migrate` of that disk can be refused as superseded, although nobody else has changed it. Run it again.
+Status: fixed.
 
 ## How it showed
 
@@ -12,12 +8,18 @@ Known issue: If a node is removed while a disk is being attached there, the next
 
 ## Cause
 
-This is by reading, and is the remainder that [bug 3500](3500-late-copy-withdraws-anothers-part.md) names. The first copy is still running. It finds its node removed, and withdraws its own part under a fresh ticket, which supersedes every command whose ticket is older. The refused command has changed nothing.
+It is the remainder that [bug 3500](3500-late-copy-withdraws-anothers-part.md) names. The first copy is still running. It finds its node removed, and withdraws its own part under a fresh ticket, which supersedes every command whose ticket is older.
 
-## What would fix it
+## Fix
 
-Neither has been tried. The withdrawal could be a record that names the part's token, and supersedes nothing. Or a removal could end such parts itself.
+From format 12 on, a withdrawal's ticket has a fixed id. A node whose command is refused as superseded reads the disk's recent commands. If only withdrawals stand in its way, it makes its checks again, and sends it with the present count (`inode/reservation/withdrawal.rs`).
+A detach that finds nothing to do now calls off older commands after a withdrawal too, since that no longer ends them.
+
+Two other ways were only thought about, and both are unsafe:
+
+- A record that names the part's token, and has no ticket. A node of the same name may join, and the same owner's attach there keeps the token. A late withdrawal would then end a running VM's part.
+- A detach that leaves no trace among the recent commands. A migration to a third node isn't checked for unsafe clients, since the log would refuse it. After such a withdrawal the log would take it.
 
 ## Tests
 
-That seed is expected to fail. There is no scripted test yet, so write one before schedules shift.
+`removals::a_withdrawal_from_a_removed_node_does_not_supersede_the_next_command`, for an attach and a migration, and the unit tests of that file. The seed is no longer expected to fail.

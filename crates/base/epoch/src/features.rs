@@ -31,6 +31,8 @@ pub enum Feature {
     StripedDisks,
     /// A keeper that may have been restored erases a log of another branch only for a writer that has been confirmed since.
     ConfirmedInstalls,
+    /// A command may pass over the withdrawal of a part at a removed node, which a disk's writer must allow for.
+    QuietWithdrawals,
 }
 
 impl Feature {
@@ -44,6 +46,7 @@ impl Feature {
             Self::Machines | Self::Devices => 12,
             Self::StripedDisks => 12,
             Self::ConfirmedInstalls => 12,
+            Self::QuietWithdrawals => 12,
             Self::LeakedSecrets | Self::FreshTokens => 12,
         }
     }

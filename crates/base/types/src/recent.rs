@@ -68,6 +68,13 @@ impl Recent {
         self.last.iter().rfind(|&&(_, other)| other == subject).map(|&(id, _)| id)
     }
 
+    /// As if the commands with this id had been about nothing. They still count.
+    #[must_use]
+    pub fn disregarding(&self, id: u64) -> Self {
+        let blank = |&(other, subject)| (other, if other == id { hash("") } else { subject });
+        Self { count: self.count, last: self.last.iter().map(blank).collect() }
+    }
+
     pub fn record(&mut self, id: u64, subject: &str) {
         self.count += 1;
         self.last.push_back((id, hash(subject)));

@@ -56,7 +56,7 @@ impl Meta {
     pub fn call_off<'a>(&self, action: &'a Action, ticket: u64, seen: u64) -> Option<Errand<'a>> {
         let Action::Reservation(ReservationChange::Detach { node, .. }) = action else { return None };
         // Otherwise every older ticket has been superseded already.
-        let is_latest = self.recent.judge(ticket, seen, &action.subject()?) == Novelty::Fresh;
+        let is_latest = self.is_latest_but_for_withdrawals(ticket, seen, action);
         Some(Errand::CallOff { node }).filter(|&errand| is_latest && !self.may_have_run_since(errand, seen))
     }
 }

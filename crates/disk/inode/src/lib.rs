@@ -51,7 +51,7 @@ pub use orphans::{Orphans, may_have_orphans, orphaned_blocks};
 pub use page::{BLOCKS_PER_PAGE, Page, SLOTS_PER_PAGE, blocks_of_page, page_of, slot_runs};
 pub use reservation::{
     Application, Fault, Guests, LastWrite, NamedRelay, Outage, Part, RelayChange, RelayRecord, Reservation,
-    ReservationChange, Safeguards, Server, Socket,
+    ReservationChange, Safeguards, Server, Socket, WITHDRAWAL,
 };
 pub use retired::{Retired, Walk};
 pub use snapshot::{Snapshot, Visibility};

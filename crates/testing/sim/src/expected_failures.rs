@@ -11,7 +11,4 @@ pub struct ExpectedFailure {
     pub complaint: &'static str,
 }
 
-pub const EXPECTED_FAILURES: &[ExpectedFailure] = &[
-    // Known issue: bug 3463.
-    ExpectedFailure { seed: 136, kind: Kind::Chores, complaint: "reserving it gave Refused(Superseded)" },
-];
+pub const EXPECTED_FAILURES: &[ExpectedFailure] = &[];

@@ -10,6 +10,7 @@
 //! | which of those would let a stale guest in       | `clients`  |
 //! | vhost-user relays, and who last wrote           | `relay`    |
 //! | what all of those do to the rest of the disk    | `disk`     |
+//! | a part that is taken back from a removed node   | `withdrawal` |
 //! | settings, as they are stored                    | `settings` |
 //! | reservations and records of folder format 9     | `format_9` |
 
@@ -19,6 +20,7 @@ mod disk;
 pub(crate) mod format_9;
 mod relay;
 mod settings;
+mod withdrawal;
 
 pub use change::{Application, ReservationChange};
 pub use clients::Safeguards;
@@ -28,6 +30,7 @@ use kelpie_types::{Life, Position};
 pub use relay::{NamedRelay, RelayChange, RelayRecord};
 use serde::{Deserialize, Serialize};
 pub use settings::{Fault, Outage, Socket};
+pub use withdrawal::WITHDRAWAL;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Reservation {

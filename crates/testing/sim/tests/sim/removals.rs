@@ -243,6 +243,15 @@ fn attach_at(node: &str, force: bool) -> ReservationCommand {
 /// The command passes its checks at n3, which is then cut off until n5 has been removed. If it is a repeat, a forced
 /// attach at n5 has followed its first copy. Gives the nodes at which the disk is reserved in the end.
 fn overtaken_by_a_removal(command: ReservationCommand, is_repeat: bool) -> Vec<String> {
+    overtaken_by_a_removal_before(command, is_repeat, None)
+}
+
+/// The `next` command took its ticket between the late one's record and its withdrawal.
+fn overtaken_by_a_removal_before(
+    command: ReservationCommand,
+    is_repeat: bool,
+    next: Option<ReservationCommand>,
+) -> Vec<String> {
     Cluster::simulate(1, Layout::of(6), async |cluster| {
         execute(&cluster, "disk", CREATE).await;
         reserve_at(&cluster, "disk", 0).await;
@@ -268,6 +277,15 @@ fn overtaken_by_a_removal(command: ReservationCommand, is_repeat: bool) -> Vec<S
         };
         let (late, ()) = futures::join!(send(3, command.clone(), first), removal);
         assert_eq!(late.err(), Some(Error::Unknown));
+        if let Some(next) = next {
+            let fresh = ticket().await;
+            assert_eq!(fresh.disk_seen, first.disk_seen + 2, "the log has the command and its withdrawal");
+            let between = kelpie_node_api::Ticket { disk_seen: first.disk_seen + 1, ..fresh };
+            let granted = send(1, next.clone(), between).await.expect("nobody else has changed the disk");
+            assert!(send(2, next.clone(), between).await == Ok(granted), "a copy took effect again");
+            let rival = kelpie_node_api::Ticket { id: between.id + 1, ..between };
+            assert_eq!(send(2, next, rival).await.err(), Some(Refusal::Superseded.into()));
+        }
         let shown = server.call(async |node| node.disk("disk").await).await.unwrap().unwrap();
         shown.reservation.into_iter().flat_map(|held| held.nodes).map(|part| part.node).collect()
     })
@@ -280,6 +298,18 @@ fn a_command_that_finds_its_node_removed_withdraws_its_own_part_and_no_other() {
     assert_eq!(overtaken_by_a_removal(migrate.clone(), false), ["n0"]);
     assert_eq!(overtaken_by_a_removal(attach_at("n5", true), false), [""; 0]);
     assert_eq!(overtaken_by_a_removal(migrate, true), ["n5"], "a later attach's part was withdrawn");
+}
+
+/// Bug 3463.
+#[test]
+fn a_withdrawal_from_a_removed_node_does_not_supersede_the_next_command() {
+    let migrate =
+        |to: &str| ReservationCommand::Migrate { to: to.into(), socket: None, machine: None, managed: true };
+    assert_eq!(
+        overtaken_by_a_removal_before(attach_at("n5", true), false, Some(attach_at("n1", true))),
+        ["n1"]
+    );
+    assert_eq!(overtaken_by_a_removal_before(migrate("n5"), false, Some(migrate("n1"))), ["n0", "n1"]);
 }
 
 #[test]

@@ -8,8 +8,9 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use kelpie_env::Instant;
+use kelpie_epoch::Feature;
 use kelpie_gateway::{ReservationOutcome, Settle};
-use kelpie_inode::{Application, Part, Reservation, ReservationChange, Safeguards};
+use kelpie_inode::{Action, Application, Part, Reservation, ReservationChange, Safeguards, WITHDRAWAL};
 use kelpie_membership::{Request, RequestError};
 use kelpie_node_api::{
     Error, Grant, Grantee, Machine, Protocol, Refusal, Relay, ReservationCommand, ReservedExport, Ticket,
@@ -79,11 +80,42 @@ impl Reservations {
         name: &str,
         disk: DiskId,
         command: ReservationCommand,
-        ticket: Ticket,
+        mut ticket: Ticket,
         asker: Option<Grantee>,
         veto: Option<Refusal>,
     ) -> Result<Option<Grant>, Error> {
         let deadline = self.cx.deadline();
+        loop {
+            let attempt =
+                self.attempt(name, disk, command.clone(), ticket, asker.clone(), veto.clone(), deadline);
+            let outcome = Box::pin(attempt).await;
+            if !matches!(outcome, Err(Error::Refused(Refusal::Superseded))) {
+                return outcome;
+            }
+            // It may have been only by a withdrawal. Another copy could then pass that, so a doubt is no refusal.
+            let meta = match self.cx.gateway.describe(disk, Settle::No, deadline).await {
+                Ok(found) => found.meta,
+                Err(_) => return Err(Error::Unknown),
+            };
+            let action = Action::Reservation(self.prepare(name, command.clone(), ticket)?);
+            match meta.count_past_withdrawals(ticket.id, ticket.disk_seen, &action) {
+                Some(count) => ticket.disk_seen = count,
+                None => return outcome,
+            }
+        }
+    }
+
+    #[expect(clippy::too_many_arguments)]
+    async fn attempt(
+        &self,
+        name: &str,
+        disk: DiskId,
+        command: ReservationCommand,
+        ticket: Ticket,
+        asker: Option<Grantee>,
+        veto: Option<Refusal>,
+        deadline: Instant,
+    ) -> Result<Option<Grant>, Error> {
         let needs_node_down = matches!(command, ReservationCommand::DetachIfDown { .. });
         let (machine, doubt) = match &command {
             ReservationCommand::Migrate { to, socket: Some(socket), machine: None, .. }
@@ -213,7 +245,10 @@ impl Reservations {
         if !held.is_some_and(|held| held.parts.iter().any(|it| it.token == part.token)) {
             return Ok(());
         }
-        let ticket = Ticket { disk: Some(disk.0), disk_seen, ..self.cx.blank_ticket(name) };
+        let mut ticket = Ticket { disk: Some(disk.0), disk_seen, ..self.cx.blank_ticket(name) };
+        if self.cx.peers.view().allows(Feature::QuietWithdrawals) {
+            ticket.id = WITHDRAWAL;
+        }
         let detach = ReservationChange::Detach { node: part.node.clone(), force: true };
         self.cx.gateway.change_reservation(disk, ticket, detach, None, deadline).await.map(drop)
     }
