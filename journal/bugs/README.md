@@ -759,7 +759,7 @@ Each bug that isn't fixed is among the [known issues](../../README.md#known-issu
 | [3460](3460-a-huge-disk-stops-at-checkpoints.md) | a huge disk's writes stop for 200 ms whenever its inode is stored | fixed |
 | [3461](3461-audits-read-every-snapshot.md) | an idle disk with 1,000 snapshots keeps its holders busy for ever | fixed |
 | [3462](3462-relayed-pings-fill-a-lane.md) | relayed pings to dead hosts fill a live node's lane | fixed |
-| [3463](3463-a-withdrawal-supersedes-the-next-attach.md) | a late withdrawal from a removed node supersedes the next attach | **open** |
+| [3463](3463-a-withdrawal-supersedes-the-next-attach.md) | a late withdrawal from a removed node supersedes the next attach | fixed |
 | [3464](3464-a-mend-asks-for-more-than-a-reply-holds.md) | a mend asks for more blocks than a scaled reply holds | fixed |
 | [3500](3500-late-copy-withdraws-anothers-part.md) | a late copy of `disk migrate` detaches another command's part at a removed node | fixed |
 | [3510](3510-full-keepers-are-asked-before-a-newcomer.md) | an evacuation can go on asking full keepers, and never its newcomer | fixed |
@@ -768,7 +768,7 @@ Each bug that isn't fixed is among the [known issues](../../README.md#known-issu
 | [3522](3522-survivor-s-checkpoint-frees-restored-blocks.md) | the checkpoint of a node that runs on through a restore has restored blocks freed | fixed |
 | [3523](3523-confirm-voter-must-be-run-twice.md) | `confirm-voter` must be run twice after a restore that interrupted an epoch | **open** |
 | [3530](3530-a-drain-holds-up-a-takeover.md) | a drain keeps logs from being taken over after a power cut and two losses | fixed |
-| [3540](3540-lookup-waits-for-a-detour.md) | a takeover across a cut first waits 3 s to look the disk's name up | **open** |
+| [3540](3540-lookup-waits-for-a-detour.md) | a takeover across a cut first waits 3 s to look the disk's name up | fixed |
 | [3541](3541-torn-overwrite-refuses-a-removal.md) | after a power cut during write-back, a harmless removal can be refused | **open** |
 
 <!-- End of the list. -->
