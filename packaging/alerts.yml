@@ -74,6 +74,12 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.instance }} has under 15% of its space left. Add nodes."
+      - alert: KelpieDataDirectoryNearlyFull
+        expr: kelpie_data_free_bytes / (kelpie_data_free_bytes + kelpie_data_used_bytes) < 0.15
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: "The data directory of {{ $labels.instance }} is nearly full, and writes stop when it is. Free space there."
       - alert: KelpieEpochsDiffer
         expr: max(kelpie_epoch) != min(kelpie_epoch)
         for: 5m

@@ -770,5 +770,10 @@ Each bug that isn't fixed is among the [known issues](../../README.md#known-issu
 | [3530](3530-a-drain-holds-up-a-takeover.md) | a drain keeps logs from being taken over after a power cut and two losses | fixed |
 | [3540](3540-lookup-waits-for-a-detour.md) | a takeover across a cut first waits 3 s to look the disk's name up | fixed |
 | [3541](3541-torn-overwrite-refuses-a-removal.md) | after a power cut during write-back, a harmless removal can be refused | **open** |
+| [3780](3780-text-files-read-in-many-ways.md) | an NBD key file with a byte order mark is accepted, and its first key never works | fixed |
+| [3781](3781-desktops-files-in-an-archive.md) | an archive of one image is refused for its desktop's own files | fixed |
+| [3782](3782-full-data-directory-has-no-metric.md) | a full data directory has no metric or alert | fixed |
+| [3783](3783-drained-drive-keeps-data.md) | a drive that "holds nothing" still has guests' data | fixed |
+| [3784](3784-dashboard-in-trouble.md) | the dashboard misleads once something goes wrong | fixed |
 
 <!-- End of the list. -->

@@ -158,6 +158,9 @@ pub struct NodeStatus {
     pub attached_disks: u64,
     /// Bytes that it has received through recovery since it started.
     pub bytes_copied: u64,
+    /// Its own guests' requests since it started.
+    #[serde(default)]
+    pub traffic: Traffic,
     pub scrub: ScrubProgress,
     pub drives: Vec<DriveStatus>,
 }
@@ -343,6 +346,11 @@ pub struct NodeMetrics {
     pub logs: u64,
     pub logs_unsettled: u64,
     pub log_bytes: u64,
+    /// Of the file system that has the data directory, with the files that aren't Kelpie's.
+    #[serde(default)]
+    pub data_used_bytes: u64,
+    #[serde(default)]
+    pub data_free_bytes: u64,
     pub objects: u64,
     pub used_bytes: u64,
     pub free_bytes: u64,

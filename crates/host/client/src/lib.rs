@@ -5,6 +5,7 @@
 mod calls;
 pub mod protocol;
 mod steps;
+mod text;
 
 pub use calls::{Changes, Client, ClientError, Session};
 pub use protocol::bodies::{About, IssuedToken, LossPreview, NewToken};
@@ -12,3 +13,4 @@ pub use protocol::credentials::{Credential, Key, MalformedToken};
 pub use protocol::fault::Fault;
 pub use protocol::transfer::{CHUNK_SIZE, Reply, Request, Run, nonzero_ranges};
 pub use steps::{AttachError, VersionError, parts_owned_by};
+pub use text::{decode_text, read_text};

@@ -1,8 +1,8 @@
 // Asks for a key, then polls the cluster's status, and draws the page that the address names.
 
 import { connect, Unauthorized } from "./api.js";
-import { drawClusterCharts, record, setHistory } from "./charts.js";
-import { byId, bytes, count, duration, el, figure, rate } from "./dom.js";
+import { Recorder } from "./charts.js";
+import { byId, bytes, count, date, duration, el, figure, rate, searchIn, update } from "./dom.js";
 import { drawLineage, loadLineage } from "./lineage.js";
 import { diskJobs, drawHost, drawSubject, hostJobs, standing } from "./pages.js";
 import { showEvents, showLoads } from "./tables.js";
@@ -10,13 +10,21 @@ import { showEvents, showLoads } from "./tables.js";
 /** Up to this many nodes get a labelled tile each, and more get a small square. */
 const ROOMY_MAX = 24;
 const VERDICTS = { ok: "Healthy", degraded: "Degraded", unavailable: "Unavailable" };
+/** A job that has failed is tried again this soon, however seldom it is due. */
+const RETRY_PAUSE_MAX = 2000;
+const traffic = new Recorder();
 let status = null;
+let space = null;
 let repairPeak = 0;
 let pointedAt = null;
 /** Its jobs stop when another takes its place. */
 let page = null;
 
-byId("lock").onclick = lock;
+byId("lock").onclick = () => lock("Locked.");
+// Other tabs hear of it this way.
+window.onstorage = () => localStorage.dashboardKey || byId("board").hidden || location.reload();
+byId("racks").onpointerover = ({ target }) => pointAt(target);
+byId("racks").addEventListener("focusin", ({ target }) => pointAt(target));
 byId("find-host").oninput = drawRacks;
 byId("find-disk").oninput = drawLineage;
 byId("span").onchange = drawTraffic;
@@ -27,10 +35,13 @@ byId("gate").onsubmit = (event) => {
 // Release 0.3.0 kept lasting keys and tokens here.
 localStorage.removeItem("token");
 sessionStorage.clear();
+byId("refusal").textContent = localStorage.lockReason ?? "";
 if (localStorage.dashboardKey) open(localStorage.dashboardKey);
 
-function lock() {
-  localStorage.clear();
+/** Reloading drops all that the page has been told. */
+function lock(reason) {
+  localStorage.lockReason = reason;
+  localStorage.removeItem("dashboardKey");
   location.reload();
 }
 
@@ -42,6 +53,7 @@ async function open(key) {
     const about = await get("/v1/node");
     byId("source").textContent = `seen from ${about.name}, version ${about.version}`;
     localStorage.dashboardKey = key;
+    localStorage.removeItem("lockReason");
   } catch (error) {
     byId("refusal").textContent = error.message;
     return;
@@ -65,27 +77,40 @@ function turnPage(get) {
   // An answer that comes after the page has been turned is dropped.
   const getWhileShown = (target) => get(target).then((value) => (page === own ? value : new Promise(() => {})));
   const jobs = { cluster: () => clusterJobs(get), disk: diskJobs, host: hostJobs }[kind](name);
+  [byId("found").hidden, byId("loads").hidden] = [true, false];
+  drawLineage();
   for (const [pause, work] of [[1000, refresh], ...jobs]) repeat(own, pause, () => work(getWhileShown));
 }
 
 const clusterJobs = (lastingGet) => [
   [2000, showLoads],
   [10_000, showEvents],
-  [600_000, async (get) => setHistory(await get("/v1/traffic"))],
+  [600_000, async (get) => traffic.setHistory(await get("/v1/traffic"))],
+  [30_000, loadSpace],
   [30_000, () => loadLineage(lastingGet).catch((error) => (byId("disk-count").textContent = error.message))],
 ];
 
-async function repeat(own, pause, work) {
-  if (page !== own) return;
-  if (!document.hidden) await work().then(() => own.errors.delete(work), (error) => own.errors.set(work, error));
-  if (page === own) showStale([...own.errors.values()][0]);
-  // Most questions go to every node, so a large cluster is asked less often.
-  setTimeout(repeat, status?.nodes.length > 100 ? 2 * pause : pause, own, pause, work);
+async function loadSpace(get) {
+  space = await get("/v1/space?usage=skip").catch((error) => {
+    space = null;
+    throw error;
+  });
 }
 
-function showStale(error) {
-  if (error instanceof Unauthorized) lock();
-  byId("stale").textContent = error ? `Out of date: ${error.message}` : "";
+async function repeat(own, pause, work) {
+  if (page !== own) return;
+  const since = own.errors.get(work)?.since ?? Date.now() / 1000;
+  if (!document.hidden) await work().then(() => own.errors.delete(work), (error) => own.errors.set(work, { error, since }));
+  if (page === own) showStale([...own.errors.values()]);
+  const next = own.errors.has(work) ? Math.min(pause, RETRY_PAUSE_MAX) : pause;
+  // Most questions go to every node, so a large cluster is asked less often.
+  setTimeout(repeat, status?.nodes.length > 100 ? 2 * next : next, own, pause, work);
+}
+
+function showStale(failures) {
+  const refused = failures.find(({ error }) => error instanceof Unauthorized);
+  if (refused) lock(refused.error.message);
+  byId("stale").textContent = failures.length ? `Out of date since ${date(failures[0].since)}: ${failures[0].error.message}` : "";
 }
 
 async function refresh(get) {
@@ -94,14 +119,14 @@ async function refresh(get) {
     throw error;
   });
   byId("board").classList.remove("stale");
-  record(status);
+  traffic.record(status.traffic, status.nodes.filter((node) => node.reporting).map((node) => node.life).join());
   document.title = [page.name, VERDICTS[status.health], "Kelpie"].filter(Boolean).join(" · ");
   if (page.kind === "host") drawHost(status, page.name);
   if (page.kind === "cluster") for (const draw of [drawHealth, drawRepair, drawTraffic, drawRacks]) draw();
 }
 
 function drawTraffic() {
-  drawClusterCharts(Number(byId("span").value));
+  traffic.draw(Number(byId("span").value));
 }
 
 function drawHealth() {
@@ -110,6 +135,8 @@ function drawHealth() {
   const isCounted = (node) => node.reporting && node.drives.every(({ state }) => state !== "opening");
   const partly = nodes.every((node) => node.state === "out" || isCounted(node)) ? "" : "≥ ";
   const sum = (name, format) => (nodes.some(isCounted) ? partly + format(total(name)) : "–");
+  // These are the figures of `kelpie df`, which count one copy of three.
+  const isMeasured = space?.usable_bytes > 0;
   byId("health").className = `card banner ${health}`;
   byId("verdict").textContent = VERDICTS[health];
   const lines = problems.length ? problems : ["Everything has three copies. Any two nodes may be lost."];
@@ -117,8 +144,8 @@ function drawHealth() {
   byId("totals").replaceChildren(
     figure("Nodes up", `${nodes.filter((node) => node.state === "up").length} / ${nodes.length}`),
     figure("Disks attached", sum("attached_disks", (disks) => disks.toLocaleString("en"))),
-    figure("Used, all copies", sum("used_bytes", bytes)),
-    figure("Free", sum("free_bytes", bytes)),
+    figure("Used", isMeasured ? `${bytes(space.used_bytes)} · ${Math.round((100 * space.used_bytes) / space.usable_bytes)}%` : "–"),
+    figure("Free", isMeasured ? (space.silent_nodes ? "≥ " : "") + bytes(space.free_bytes) : "–"),
     figure("Epoch", status.epoch),
   );
 }
@@ -149,40 +176,41 @@ function drawDetail() {
     : "Point at a node for its details, or click for its page.";
 }
 
-function tile(node, roomy, wanted) {
+function pointAt(element) {
+  pointedAt = element.closest(".node")?.dataset.name ?? pointedAt;
+  drawDetail();
+}
+
+function tile(node, roomy, isWanted) {
   const [state, ...plans] = standing(node);
   const classes = [
     "node",
     state === "up" && plans.length ? "busy" : state,
     status.voters.includes(node.name) && "voter",
-    ![node.name, node.host, node.address].some((text) => text.includes(wanted)) && "dim",
+    ![node.name, node.host, node.address].some(isWanted) && "dim",
   ];
   const summary = [state, ...plans].join(", ");
   const load = node.reporting ? `${bytes(node.used_bytes)} · ${count(node.attached_disks, "disk")}` : "no report";
   const label = roomy ? [el("span", {}, el("b", {}, node.name), " ", el("small", {}, summary)), el("small", {}, load)] : [];
-  const button = el("button", { class: classes.filter(Boolean).join(" "), "aria-label": `${node.name}: ${summary}` }, label);
-  button.style.setProperty("--full", `${(100 * node.used_bytes) / (node.used_bytes + node.free_bytes || 1)}%`);
-  button.onclick = () => (location.hash = `host/${node.name}`);
-  button.onpointerenter = button.onfocus = () => {
-    pointedAt = node.name;
-    drawDetail();
-  };
-  return button;
+  const names = { href: `#host/${node.name}`, "data-name": node.name, "aria-label": `${node.name}: ${summary}` };
+  const anchor = el("a", { class: classes.filter(Boolean).join(" "), ...names }, label);
+  anchor.style.setProperty("--full", `${(100 * node.used_bytes) / (node.used_bytes + node.free_bytes || 1)}%`);
+  return anchor;
 }
 
 function drawRacks() {
   if (!status) return;
   const roomy = status.nodes.length <= ROOMY_MAX;
-  const wanted = byId("find-host").value.trim();
+  const isWanted = searchIn("find-host");
   const order = new Intl.Collator("en", { numeric: true }).compare;
   const sorted = status.nodes.toSorted((a, b) => order(a.rack, b.rack) || order(a.host, b.host) || order(a.name, b.name));
   const racks = [...Map.groupBy(sorted, (node) => node.rack)].map(([name, nodes]) => {
     const up = nodes.filter((node) => node.state === "up").length;
     const tally = el("span", { class: up < nodes.length ? "short" : "" }, `${up} / ${nodes.length}`);
     return el("div", { class: "rack" }, el("h3", {}, name || "No rack", tally),
-      el("div", {}, nodes.map((node) => tile(node, roomy, wanted))));
+      el("div", {}, nodes.map((node) => tile(node, roomy, isWanted))));
   });
   byId("racks").className = roomy ? "roomy" : racks.length < 4 ? "wide" : "";
-  byId("racks").replaceChildren(...racks);
+  update(byId("racks"), racks);
   drawDetail();
 }

@@ -7,11 +7,6 @@ export const [HOUR, MOMENT] = [3600, 120];
 const STEP = 20;
 const [WIDTH, HEIGHT, TOP] = [400, 100, 14];
 const KINDS = ["reads", "writes", "flushes"];
-/** What this page has seen for itself, the same in steps, and the step that is being filled. */
-const recent = [];
-let hour = [];
-let step = null;
-let previous = null;
 
 const sum = (values) => values.reduce((a, b) => a + b, 0);
 
@@ -40,33 +35,49 @@ const sample = (traffic, time, seconds) => ({
   latency: KINDS.map((kind) => percentile(traffic[kind].buckets, 0.99)),
 });
 
-/** The nodes' clocks may not agree with the browser's, so the newest step is taken to have just ended. */
-export const fromHistory = (history) =>
-  history.map(({ time, traffic }) => sample(traffic, Date.now() / 1000 - (history.at(-1).time - time), STEP));
-
-export function setHistory(history) {
-  hour = fromHistory(history);
-  step = null;
-}
-
 export function keep(samples, newest, span) {
   samples.push(newest);
   while (newest.time - samples[0].time > span) samples.shift();
 }
 
-export function record({ traffic, nodes }) {
-  const reporters = nodes.filter((node) => node.reporting).map((node) => node.name).join();
-  const [before, time] = [previous, Date.now() / 1000];
-  previous = { traffic, reporters, time };
-  // The totals jump when a node comes, goes or restarts, and that is no traffic.
-  if (before?.reporters !== reporters) return;
-  const [change, seconds] = [combine(traffic, before.traffic, -1), time - before.time];
-  if ([...KINDS.flatMap((kind) => change[kind].buckets), change.bytes_read, change.bytes_written].some((n) => n < 0)) return;
-  keep(recent, sample(change, time, seconds), MOMENT);
-  step = step ? { change: combine(step.change, change, 1), seconds: step.seconds + seconds } : { change, seconds };
-  if (step.seconds < STEP) return;
-  keep(hour, sample(step.change, time, step.seconds), HOUR);
-  step = null;
+/** The traffic of the cluster, or of one node. */
+export class Recorder {
+  /** What this page has seen for itself, the same in steps, and the step that is being filled. */
+  #recent = [];
+  #hour = [];
+  #step = null;
+  #previous = null;
+  #latest = null;
+
+  /** The nodes' clocks may not agree with the browser's, so the newest step is taken to have just ended. */
+  setHistory(history) {
+    this.#hour = history.map(({ time, traffic }) => sample(traffic, Date.now() / 1000 - (history.at(-1).time - time), STEP));
+    this.#step = null;
+  }
+
+  /** `sources` stands for the processes that the totals are of, and is empty if none answers. */
+  record(traffic, sources) {
+    const [before, time] = [this.#previous, Date.now() / 1000];
+    this.#previous = { traffic, sources, time };
+    this.#latest = null;
+    // The totals jump when a node comes, goes or restarts, and that is no traffic.
+    if (!sources || before?.sources !== sources) return;
+    const [change, seconds] = [combine(traffic, before.traffic, -1), time - before.time];
+    if ([...KINDS.flatMap((kind) => change[kind].buckets), change.bytes_read, change.bytes_written].some((n) => n < 0)) return;
+    keep(this.#recent, (this.#latest = sample(change, time, seconds)), MOMENT);
+    const step = this.#step;
+    this.#step = step ? { change: combine(step.change, change, 1), seconds: step.seconds + seconds } : { change, seconds };
+    if (this.#step.seconds < STEP) return;
+    keep(this.#hour, sample(this.#step.change, time, this.#step.seconds), HOUR);
+    this.#step = null;
+  }
+
+  draw(span) {
+    const data = { samples: span === HOUR ? this.#hour : this.#recent, span, latest: this.#latest };
+    draw(data, "requests", "Requests a second", KINDS, amount);
+    draw(data, "throughput", "Throughput", KINDS.slice(0, 2), rate);
+    draw(data, "latency", "Wait, 99th percentile", KINDS, micros);
+  }
 }
 
 function draw({ samples, span, latest }, id, title, series, format) {
@@ -91,15 +102,6 @@ function draw({ samples, span, latest }, id, title, series, format) {
       series.map((_, i) => svg("path", { class: KINDS[i], d: line(i).join("") }))),
   );
 }
-
-export function drawCharts(samples, span, latest = samples.at(-1)) {
-  const data = { samples, span, latest };
-  draw(data, "requests", "Requests a second", KINDS, amount);
-  draw(data, "throughput", "Throughput", KINDS.slice(0, 2), rate);
-  draw(data, "latency", "Wait, 99th percentile", KINDS, micros);
-}
-
-export const drawClusterCharts = (span) => drawCharts(span === HOUR ? hour : recent, span, recent.at(-1) ?? hour.at(-1));
 
 export function drawDiskCharts(samples) {
   const data = { samples, span: MOMENT, latest: samples.at(-1) };

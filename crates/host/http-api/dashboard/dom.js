@@ -13,10 +13,30 @@ export const svg = (tag, attributes, ...children) =>
 export const figure = (label, value, kind = "") => el("div", { class: kind }, el("dt", {}, label), el("dd", {}, value));
 export const link = (kind, name) => el("a", { href: `#${kind}/${name}` }, name);
 
+/** As `replaceChildren`, but keeps each element that is still of the right kind, and with it the focus. It copies no handlers. */
+export function update(parent, children) {
+  children.forEach((next, i) => {
+    const old = parent.childNodes[i];
+    if (old?.nodeName !== next.nodeName) return old ? old.replaceWith(next) : parent.append(next);
+    if (!next.attributes) return void (old.data === next.data || (old.data = next.data));
+    for (const { name } of [...old.attributes]) if (!next.hasAttribute(name)) old.removeAttribute(name);
+    // The page's policy forbids setting a style as an attribute.
+    for (const { name, value } of next.attributes) name === "style" ? (old.style.cssText = value) : old.setAttribute(name, value);
+    update(old, [...next.childNodes]);
+  });
+  while (parent.childNodes.length > children.length) parent.lastChild.remove();
+}
+
+/** Tests a name against what is typed in a search field, in either case. */
+export function searchIn(id) {
+  const wanted = byId(id).value.trim().toLowerCase();
+  return (name) => name.toLowerCase().includes(wanted);
+}
+
 /** `columns` are the headings, and those that begin with a space are of figures. */
 export function fillTable(id, columns, rows, ifEmpty) {
   const row = (tag, cells) => el("tr", {}, cells.map((cell, i) => el(tag, { class: columns[i][0] === " " ? "figure" : "" }, cell)));
-  byId(id).replaceChildren(row("th", rows.length ? columns : [ifEmpty]), ...rows.map((cells) => row("td", cells)));
+  update(byId(id), [row("th", rows.length ? columns : [ifEmpty]), ...rows.map((cells) => row("td", cells))]);
 }
 
 function scaled(value, step, units) {

@@ -1,7 +1,7 @@
 // The tree of disks, snapshots and clones. A fleet has tens of thousands, so a branch is fetched and
 // built only when it is open.
 
-import { byId, bytes, count, el, link } from "./dom.js";
+import { byId, bytes, count, el, fillTable, link, searchIn } from "./dom.js";
 
 const SHOWN_MAX = 50;
 const opened = new Set();
@@ -24,8 +24,11 @@ function roots() {
 
 export function drawLineage() {
   if (!disks) return;
-  const wanted = byId("find-disk").value.trim();
-  const shown = wanted ? disks.filter((disk) => disk.name.includes(wanted)) : roots();
+  const [isSearch, isWanted] = [byId("find-disk").value.trim() !== "", searchIn("find-disk")];
+  const shown = isSearch ? disks.filter((disk) => isWanted(disk.name)) : roots();
+  // A search covers every disk, and the table that it stands in for only the busiest.
+  if (!byId("find-disk").hidden) [byId("found").hidden, byId("loads").hidden] = [!isSearch, isSearch];
+  fillTable("found", ["Disk", " Size"], shown.slice(0, SHOWN_MAX).map((disk) => [link("disk", disk.name), bytes(disk.size)]), "No disk has that in its name.");
   byId("disk-count").textContent = count(disks.length, "disk");
   byId("lineage").replaceChildren(...(shown.length ? list(shown, true) : [remark("No disks.")]));
 }

@@ -1,6 +1,7 @@
 // The page for a disk, and the page for a host. Each gives its jobs: a pause in milliseconds, and what to repeat.
 
-import { drawCharts, drawDiskCharts, fromHistory, HOUR, keep, MOMENT } from "./charts.js";
+import { Unavailable } from "./api.js";
+import { drawDiskCharts, HOUR, keep, MOMENT, Recorder } from "./charts.js";
 import { byId, bytes, date, el, figure, fillTable, link, micros, rate } from "./dom.js";
 import { isStalled, showEvents, showLoads, waitsFor } from "./tables.js";
 
@@ -19,6 +20,8 @@ const WAITS = {
   takeover: "its gateway to get its log",
   other: "work in its gateway",
 };
+
+let hostTraffic = null;
 
 export function standing(node) {
   const state = node.state === "up" && !node.reporting ? "silent" : node.state;
@@ -77,19 +80,24 @@ export function diskJobs(name) {
 }
 
 export function hostJobs(name) {
-  drawCharts([], HOUR);
+  const own = (hostTraffic = new Recorder());
+  own.draw(HOUR);
+  // The page already says so if the node is away, and that is no fault of the rest.
+  const unlessAway = (error) => (error instanceof Unavailable ? undefined : Promise.reject(error));
   return [
     [2000, (get) => showLoads(get, name)],
     [10_000, (get) => showEvents(get, name)],
-    [20_000, async (get) => drawCharts(fromHistory(await get(`/v1/traffic?node=${name}`)), HOUR)],
+    [20_000, (get) => get(`/v1/traffic?node=${name}`).then((history) => own.setHistory(history), unlessAway)],
   ];
 }
 
 export function drawHost(status, name) {
   const node = status.nodes.find((node) => node.name === name);
   if (!node) return drawSubject(name, ["There is no such node."], []);
+  hostTraffic.record(node.traffic, node.reporting ? node.life : "");
+  hostTraffic.draw(HOUR);
   const states = standing(node);
-  const figures = [["Used", bytes(node.used_bytes)], ["Free", bytes(node.free_bytes)],
+  const figures = [["Used on its drives", bytes(node.used_bytes)], ["Free on its drives", bytes(node.free_bytes)],
     ["Objects", node.objects.toLocaleString("en")], ["Logs", node.logs], ["Disks attached", node.attached_disks]];
   drawSubject(name, [
     [...states, status.voters.includes(name) && "a voter"].filter(Boolean).join(", "),

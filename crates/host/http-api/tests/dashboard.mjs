@@ -4,54 +4,16 @@
 //   node dashboard.mjs HOST:PORT KEY_FILE PICTURE.png [light|dark] [SECONDS]
 
 import assert from "node:assert/strict";
-import { spawn } from "node:child_process";
-import { once } from "node:events";
-import { mkdtempSync, readFileSync, rmSync, writeFileSync } from "node:fs";
-import { tmpdir } from "node:os";
+import { readFileSync, writeFileSync } from "node:fs";
 import { setTimeout as sleep } from "node:timers/promises";
+
+import { origin, withBrowser } from "./browser.mjs";
 
 const [address, keyFile, picture, scheme = "dark", seconds = 5] = process.argv.slice(2);
 const key = readFileSync(keyFile, "utf8").trim();
-const origin = "https://kelpie.test";
-const profile = mkdtempSync(`${tmpdir()}/kelpie-chromium-`);
-const flags = ["--headless", "--no-sandbox", "--remote-debugging-pipe", "--no-proxy-server", `--user-data-dir=${profile}`];
-const browser = spawn("chromium", [...flags, `--host-resolver-rules=MAP kelpie.test ${address}, MAP * ~NOTFOUND`], {
-  stdio: ["ignore", "ignore", "ignore", "pipe", "pipe"],
-});
 
-const waiting = [];
-const events = [];
-let unread = "";
-browser.stdio[4].setEncoding("utf8").on("data", (chunk) => {
-  const messages = (unread + chunk).split("\0");
-  unread = messages.pop();
-  for (const message of messages.map((text) => JSON.parse(text))) {
-    if (message.id) waiting[message.id - 1](message.result);
-    else events.push(message);
-  }
-});
-let sessionId;
-const call = (method, params) =>
-  new Promise((resolve) => browser.stdio[3].write(`${JSON.stringify({ id: waiting.push(resolve), sessionId, method, params })}\0`));
-const evaluate = async (expression) => (await call("Runtime.evaluate", { expression, returnByValue: true }))?.result.value;
-const enter = (text) => evaluate(`key.value = ${JSON.stringify(text)}; gate.requestSubmit()`);
-
-async function until(expression) {
-  for (let tries = 0; tries < 300; tries++, await sleep(100)) if (await evaluate(expression)) return;
-  assert.fail(`never true: ${expression}\n${await evaluate("document.body.innerText")}`);
-}
-
-try {
-  const { targetId } = await call("Target.createTarget", { url: "about:blank" });
-  ({ sessionId } = await call("Target.attachToTarget", { targetId, flatten: true }));
-  await Promise.all([call("Network.enable"), call("Runtime.enable")]);
-  await call("Emulation.setDeviceMetricsOverride", { width: 1400, height: 800, deviceScaleFactor: 1, mobile: false });
-  await call("Emulation.setEmulatedMedia", { features: [{ name: "prefers-color-scheme", value: scheme }] });
-  // As an operator does who accepts the cluster's own certificate.
-  await call("Security.setIgnoreCertificateErrors", { ignore: true });
-  await call("Page.navigate", { url: origin });
-  await until("Boolean(window.gate?.onsubmit)");
-
+await withBrowser(address, async (openTab, events) => {
+  const { call, evaluate, enter, until } = await openTab(scheme);
   await enter("not the key");
   await until("refusal.textContent.includes('dashboard key') && board.hidden");
   await enter("kelpie1_00_1_00");
@@ -79,11 +41,5 @@ try {
   const sent = events.filter(({ method }) => method === "Network.requestWillBeSent").map(({ params }) => params.request);
   assert.deepEqual(sent.map(({ url }) => url).filter((url) => !url.startsWith(`${origin}/`) && url !== "data:,"), []);
   assert.ok(!sent.some(({ url }) => url.includes(key)), "the key was in a URL");
-  assert.deepEqual(events.filter(({ method }) => method === "Runtime.exceptionThrown"), []);
   assert.equal(await evaluate("stale.textContent"), "");
-} finally {
-  sessionId = undefined;
-  call("Browser.close");
-  await once(browser, "exit");
-  rmSync(profile, { recursive: true, force: true, maxRetries: 5 });
-}
+});

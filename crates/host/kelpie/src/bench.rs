@@ -222,7 +222,7 @@ impl Bench {
     fn plan(&self) -> Result<Plan> {
         let mut uris = self.uris.clone();
         if let Some(path) = &self.uris_from {
-            for line in fs::read_to_string(path).on("read", path)?.lines().map(str::trim) {
+            for line in kelpie_client::read_text(path).on("read", path)?.lines().map(str::trim) {
                 if !line.is_empty() {
                     uris.push(line.parse().doing(format_args!("understand {line}"))?);
                 }

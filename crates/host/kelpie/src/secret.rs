@@ -39,9 +39,8 @@ pub fn write_new_secret(path: &Path) -> std::io::Result<()> {
 }
 
 pub fn read_secret(path: &Path) -> Result<Secret> {
-    let contents = std::fs::read_to_string(path).on("read the secret file", path)?;
-    // Some editors begin a file with a byte-order mark.
-    Secret::parse(contents.trim_start_matches('\u{feff}')).on("use the secret file", path)
+    let contents = kelpie_client::read_text(path).on("read the secret file", path)?;
+    Secret::parse(&contents).on("use the secret file", path)
 }
 
 /// Where the secret that is to replace the one in `path` is put.

@@ -55,7 +55,8 @@ impl Volume for Null {
 async fn main() -> Result<(), Box<dyn std::error::Error>> {
     let mut arguments = std::env::args().skip(1);
     let listener = Listener::bind(&arguments.next().ok_or("give IP:PORT or unix:PATH")?.parse()?)?;
-    let tls = arguments.next().map(|path| Tls::from_psk_file(path.as_ref())).transpose()?;
+    let keys = arguments.next().map(std::fs::read_to_string).transpose()?;
+    let tls = keys.as_deref().map(Tls::from_psk_keys).transpose()?;
     let null = Rc::new(Null { zeros: vec![0; REQUEST_SIZE_MAX].into() });
     let server = Server::new(null, Options { tls, ..Options::default() });
     Ok(tokio::task::LocalSet::new().run_until(server.serve(listener)).await?)

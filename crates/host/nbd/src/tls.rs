@@ -1,9 +1,7 @@
 //! TLS 1.3 with pre-shared keys, as qemu's `tls-creds-psk` and libnbd's `tls-psk-file` speak it.
 
 use std::collections::BTreeMap;
-use std::path::{Path, PathBuf};
 use std::pin::Pin;
-use std::{fs, io};
 
 use openssl::error::ErrorStack;
 use openssl::ssl::{Ssl, SslContext, SslMethod, SslMode, SslOptions, SslSessionCacheMode, SslVersion};
@@ -18,8 +16,6 @@ const RECORD_SIZE: usize = 16 << 10;
 /// None of these shows any of the file's contents.
 #[derive(Debug, thiserror::Error)]
 pub enum PskError {
-    #[error("cannot read the NBD keys in {0}: {1}")]
-    Unreadable(PathBuf, io::Error),
     #[error("line {0} of the NBD key file is not NAME:KEY, with a key of 16 to 256 bytes in hex")]
     BadLine(usize),
     #[error("the NBD key file is empty; make one with `echo qemu:$(openssl rand -hex 32)`")]
@@ -34,10 +30,9 @@ pub struct Tls {
 }
 
 impl Tls {
-    /// Reads lines of `NAME:HEXKEY`, as GnuTLS's psktool writes them.
-    pub fn from_psk_file(path: &Path) -> Result<Self, PskError> {
-        let keys =
-            parse_keys(&fs::read_to_string(path).map_err(|error| PskError::Unreadable(path.into(), error))?)?;
+    /// Takes lines of `NAME:HEXKEY`, as GnuTLS's psktool writes them.
+    pub fn from_psk_keys(lines: &str) -> Result<Self, PskError> {
+        let keys = parse_keys(lines)?;
         let mut context = SslContext::builder(SslMethod::tls_server())?;
         context.set_min_proto_version(Some(SslVersion::TLS1_3))?;
         // An external key is tied to one hash, and SHA-256 is the one that clients assume.

@@ -58,6 +58,7 @@ fn invent(state: &mut State, nodes: u64) {
             logs: 330,
             attached_disks: 60 + index % 15,
             bytes_copied: 0,
+            traffic: kelpie_node_api::Traffic::default(),
             scrub: kelpie_node_api::ScrubProgress::default(),
         }
     };

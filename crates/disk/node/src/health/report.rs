@@ -213,6 +213,8 @@ impl Reporter {
             logs: keeper.logs,
             logs_unsettled: keeper.unsettled,
             log_bytes: keeper.bytes,
+            data_used_bytes: self.cx.folder.used_space(),
+            data_free_bytes: self.cx.folder.free_space(),
             objects: holder.objects,
             used_bytes: holder.used_bytes,
             free_bytes: holder.free_bytes,

@@ -54,6 +54,8 @@ impl Display for Page {
             ("logs", m.logs, "Logs that this node keeps."),
             ("logs_unsettled", m.logs_unsettled, "Logs that need replaying, moving or trusting again."),
             ("log_bytes", m.log_bytes, "Space taken by log records."),
+            ("data_used_bytes", m.data_used_bytes, "Space in use on the data directory's file system."),
+            ("data_free_bytes", m.data_free_bytes, "Space left there. Writes stop when it runs out."),
             ("objects", m.objects, "Copies of objects on this node."),
             ("used_bytes", m.used_bytes, "Space taken by objects."),
             ("free_bytes", m.free_bytes, "Space left for objects."),

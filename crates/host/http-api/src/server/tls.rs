@@ -35,9 +35,12 @@ pub enum CertificateError {
 impl Certificate {
     pub fn read(chain: &Path, key: &Path) -> Result<Self, CertificateError> {
         let in_file = |path: &Path, cause| CertificateError::File { path: path.into(), cause };
-        let certificates = CertificateDer::pem_file_iter(chain).and_then(Iterator::collect);
+        let text =
+            |path| kelpie_client::read_text(path).map_err(|cause| in_file(path, pem::Error::Io(cause)));
+        let certificates: Result<_, _> = CertificateDer::pem_slice_iter(text(chain)?.as_bytes()).collect();
         let certificates = certificates.map_err(|cause| in_file(chain, cause))?;
-        let key = PrivateKeyDer::from_pem_file(key).map_err(|cause| in_file(key, cause))?;
+        let key =
+            PrivateKeyDer::from_pem_slice(text(key)?.as_bytes()).map_err(|cause| in_file(key, cause))?;
         Ok(Self::new(certificates, key)?)
     }
 

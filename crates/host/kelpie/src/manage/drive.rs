@@ -58,6 +58,10 @@ struct Row {
     drive: DriveStatus,
 }
 
+/// Freed blocks are only marked as free, and overwriting them wouldn't erase an SSD's.
+pub const NOT_ERASED: &str =
+    "Guests' old data can still be read from it, so erase it before it leaves your hands.";
+
 impl Command {
     pub async fn run(self, client: &Client, output: Output) -> Result {
         match self {
@@ -78,7 +82,9 @@ impl Command {
                     .await_drained(client)
                     .await
                     .map_err(|error| unfinished(error, "The drain was begun"))?;
-                output.done(format!("{drive} holds nothing. `kelpie drive remove` lets go of it."))
+                output.done(format!(
+                    "{drive} has no copies left. `kelpie drive remove` lets go of it. {NOT_ERASED}"
+                ))
             }
             Self::Remove { drive, force } => {
                 drive.change(client, DriveAction::Remove { force }).await?;

@@ -4,6 +4,7 @@ use kelpie_client::Client;
 use kelpie_node_api::{ClusterCommand, Health, NodeState, Refusal, Stakes};
 use serde_json::json;
 
+use super::drive::NOT_ERASED;
 use super::{POLL, stakes, status};
 use crate::error::{Error, Result};
 use crate::output::{Output, count_bar};
@@ -112,7 +113,9 @@ async fn report_drained(client: &Client, name: &str, state: NodeState, output: O
                 "{name} is out, and nothing is left to copy. `kelpie member remove {name}` removes it, and stops it."
             )
         }
-        true => format!("{name} holds nothing. `kelpie member remove {name}` removes it, and stops it."),
+        true => format!(
+            "{name} has no copies left. `kelpie member remove {name}` removes it, and stops it. {NOT_ERASED}"
+        ),
         false => format!(
             "{name} is drained, but these disks are attached or reserved there: {}. Move their VMs before you \
              stop or remove it.",

@@ -84,13 +84,10 @@ impl Mirror {
     /// Its client, and something that tells it from other clusters through whichever node it is reached.
     fn other_cluster(&self, changes: &Changes) -> Result<(Client, String)> {
         let path = &self.to_token_file;
-        let contents = std::fs::read_to_string(path).on("read the token file", path)?;
-        // Some editors begin a file with a byte-order mark.
-        let credential = match contents.trim_start_matches('\u{feff}') {
-            text if Credential::is_token(text) => {
-                Credential::from_token(text).on("use the token file", path)?
-            }
-            _ => read_credential(path)?,
+        let contents = kelpie_client::read_text(path).on("read the token file", path)?;
+        let credential = match Credential::is_token(&contents) {
+            true => Credential::from_token(&contents).on("use the token file", path)?,
+            false => read_credential(path)?,
         };
         Ok((Client::new(&self.to, credential.clone()).counting(changes), credential.cluster()))
     }

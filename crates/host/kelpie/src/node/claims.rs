@@ -3,6 +3,7 @@
 //! Any of them can be refused, so all are taken before the node changes anything.
 
 use std::net::TcpListener;
+use std::path::Path;
 use std::rc::Rc;
 
 use kelpie_env::{AnchorPlace, Rt};
@@ -36,8 +37,7 @@ impl Claims {
     pub fn take(rt: &Rt, settings: &Settings) -> Result<Self> {
         let keyring = super::secrets::read_keyring(&settings.secret_file)?;
         settings.nbd_tls_psk.iter().for_each(|path| warn_if_exposed(path));
-        let tls = settings.nbd_tls_psk.as_deref().map(kelpie_nbd::Tls::from_psk_file);
-        let tls = tls.transpose().map_err(Error::failed)?;
+        let tls = settings.nbd_tls_psk.as_deref().map(read_nbd_keys).transpose()?;
         let certificate = match (&settings.api_cert, &settings.api_key) {
             (Some(chain), Some(key)) => Some(Certificate::read(chain, key).map_err(Error::failed)?),
             (None, None) => None,
@@ -81,4 +81,9 @@ impl Claims {
             socket_directories: Directories::open(settings)?,
         })
     }
+}
+
+fn read_nbd_keys(path: &Path) -> Result<kelpie_nbd::Tls> {
+    let keys = kelpie_client::read_text(path).on("read the NBD keys in", path)?;
+    kelpie_nbd::Tls::from_psk_keys(&keys).map_err(Error::failed)
 }

@@ -312,7 +312,7 @@ impl Flags {
     }
 
     fn load(path: &Path) -> Result<Self> {
-        let text = std::fs::read_to_string(path).on("read", path)?;
+        let text = kelpie_client::read_text(path).on("read", path)?;
         // The library's own wording quotes the line, and this may be the secret file, named by mistake.
         toml::from_str(&text).map_err(|error: toml::de::Error| {
             let before = text.bytes().take(error.span().map_or(0, |span| span.start));

@@ -69,6 +69,40 @@ fn the_operators_certificate_is_shown_to_curl_and_commands_still_need_no_set_up(
     with_token(&cluster, 1, &token[..token.len() - 1], "status").exits(1).says("not a whole token");
 }
 
+/// Notepad may add a byte order mark, and PowerShell writes UTF-16. Both end lines in CRLF.
+#[test]
+fn every_file_that_a_node_is_given_may_have_been_saved_on_windows() {
+    for encode in [r"{ printf '\357\273\277'; cat; }", "iconv -t UTF-16"] {
+        let mut cluster = Cluster::plan(3, &[]);
+        let host = cluster.flag(1, "api").split_once(':').unwrap().0.to_owned();
+        cluster.shell(&format!(
+            r"set -e; umask 077; openssl req -x509 -newkey ed25519 -noenc -subj /CN=own \
+                  -addext subjectAltName=IP:{host} -keyout own.key -out own.pem
+              echo qemu:$(openssl rand -hex 32) >keys.psk; echo 'rack = {RACK:?}' >own.toml
+              for file in own.key own.pem keys.psk own.toml secret; do
+                  sed 's/$/\r/' $file | {encode} >windows-$file
+              done",
+            RACK = "east"
+        ));
+        for (flag, file) in [
+            ("api-cert", "own.pem"),
+            ("api-key", "own.key"),
+            ("nbd-tls-psk", "keys.psk"),
+            ("config", "own.toml"),
+            ("secret-file", "secret"),
+        ] {
+            cluster.set_flag(1, flag, cluster.path(&format!("windows-{file}")).display());
+        }
+        let cluster = cluster.launch();
+        assert_eq!(cluster.status_of(1)["rack"], "east");
+        curl(&cluster, "own.pem", &issue(&cluster, "junior --role viewer")).exits(0);
+        cluster.run("disk create vm --size 1M");
+        let export = cluster.via(1, "disk url vm")["export"].as_str().unwrap().to_owned();
+        let url = format!("nbds://qemu@{}/{export}?tls-psk-file=keys.psk", cluster.flag(1, "nbd"));
+        assert_eq!(cluster.shell(&format!("nbdinfo --size '{url}'")).stdout.trim(), MIB.to_string());
+    }
+}
+
 /// Bug 2574.
 #[test]
 fn a_token_or_export_that_is_printed_into_a_closed_pipe_leaves_its_command_unfinished() {

@@ -122,6 +122,9 @@ fn promtool_accepts_the_metrics_and_they_count_what_happened() {
         fs::write(cluster.path("metrics"), cluster.metrics(node)).unwrap();
         cluster.shell("promtool check metrics < metrics");
         assert_eq!(cluster.metric(node, "nodes_up"), 3);
+        assert!(
+            cluster.metric(node, "data_used_bytes") > MIB && cluster.metric(node, "data_free_bytes") > MIB
+        );
     }
     assert_eq!(cluster.metric(0, "guest_written_bytes_total"), MIB);
     assert_eq!(cluster.metric(1, "guest_read_bytes_total"), MIB);
@@ -138,6 +141,21 @@ fn the_dashboard_shows_a_running_cluster_in_a_browser() {
         .shell(&format!("$KELPIE dashboard-key --secret-file secret --api {} > key", cluster.flag(0, "api")));
     cluster.shell(&format!("node '{script}' {} key picture.png dark 1", cluster.flag(0, "api")));
     load.finish();
+}
+
+#[test]
+fn the_dashboard_stays_true_and_usable_when_things_go_wrong() {
+    let mut cluster = Cluster::start(4);
+    cluster.run("disk create Web.Prod_1 --size 1M");
+    let token = cluster.run("token create watcher --role viewer")["token"].as_str().unwrap().to_owned();
+    cluster.kill(&[3]);
+    cluster.await_state(3, "down");
+    let (script, api) = (
+        concat!(env!("CARGO_MANIFEST_DIR"), "/../http-api/tests/dashboard-troubles.mjs"),
+        cluster.flag(0, "api"),
+    );
+    cluster.shell(&format!("KELPIE_TOKEN={token} $KELPIE dashboard-key --api {api} > key"));
+    cluster.shell(&format!("KELPIE_API={api} KELPIE_SECRET_FILE=secret node '{script}' {api} key"));
 }
 
 #[test]

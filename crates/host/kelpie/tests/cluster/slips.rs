@@ -126,7 +126,7 @@ fn remove_a_drained_node_with_a_vm(is_reserved: bool) {
     let mut image = Image::zeros(MIB);
     let drained = cluster.run("member drain n5");
     assert_eq!(disks(&drained["in_use"]), ["vm"]);
-    assert!(!drained.to_string().contains("holds nothing"), "{drained}");
+    assert!(!drained.to_string().contains("has no copies left"), "{drained}");
 
     let stakes = cluster.try_run("member remove n5").exits(1).says("--yes").json();
     assert_eq!((disks(&stakes["in_use"]), disks(&stakes["last_copies"])), (vec![json!("vm")], vec![]));

@@ -367,6 +367,7 @@ fn node(name: &str, state: NodeState, reporting: bool) -> NodeStatus {
         logs: 0,
         attached_disks: 0,
         bytes_copied: 0,
+        traffic: kelpie_node_api::Traffic::default(),
         scrub: kelpie_node_api::ScrubProgress::default(),
     }
 }
@@ -526,5 +527,6 @@ fn a_drain_is_not_done_while_a_drive_may_hide_copies() {
     with_drive("missing", true);
     assert!(rig.run(3, "member drain a").contains("kelpie drive remove a /a"));
     with_drive("removed", true);
-    assert!(rig.run(0, "member drain a").contains("holds nothing"));
+    let said = rig.run(0, "member drain a");
+    assert!(said.contains("has no copies left") && said.contains("erase it"), "{said}");
 }

@@ -186,6 +186,18 @@ fn a_failed_download_in_an_archive_is_not_passed_over_for_another_file() {
     );
 }
 
+#[test]
+fn an_archive_may_have_any_desktops_own_files() {
+    let rig = Rig::with_small_image();
+    rig.shell(
+        0,
+        r"mkdir vm; cp raw vm/disk.raw; for own in .DS_Store Thumbs.db; do head -c 6144 raw >vm/$own; done
+          printf '[.ShellClassInfo]\r\n' | iconv -t UTF-16 >vm/desktop.ini; tar -cf image vm",
+    );
+    rig.imports_as("tar", "raw");
+    rig.refuses("cp raw vm/notes.db; tar -cf image vm", "tar", "notes.db");
+}
+
 /// Bug 2055.
 #[test]
 fn a_vhdx_needs_all_of_its_last_sector() {

@@ -100,9 +100,7 @@ async fn start_tls(mut socket: TcpStream, client: &mut DuplexStream) -> SslStrea
 }
 
 pub fn tls() -> Tls {
-    let keys = tempfile::NamedTempFile::new().unwrap();
-    std::fs::write(&keys, format!("a:{}", KEY.map(|byte| format!("{byte:02x}")).concat())).unwrap();
-    Tls::from_psk_file(keys.path()).unwrap()
+    Tls::from_psk_keys(&format!("a:{}", KEY.map(|byte| format!("{byte:02x}")).concat())).unwrap()
 }
 
 pub async fn open_bare(stream: &mut (impl AsyncReadExt + AsyncWriteExt + Unpin)) {

@@ -81,7 +81,8 @@ async fn tcp_needs_the_key_but_a_unix_socket_does_not() {
     fs::write(&keys, format!("qemu:{}\nbackup:{}\n", "5a".repeat(32), "c3".repeat(16))).unwrap();
     fs::write(folder.join("wrong.psk"), format!("qemu:{0}\nstranger:{0}\n", "5b".repeat(32))).unwrap();
     let test = async {
-        let rig = Rig::new(Options { tls: Some(Tls::from_psk_file(&keys).unwrap()), ..Options::default() });
+        let tls = Tls::from_psk_keys(&fs::read_to_string(&keys).unwrap()).unwrap();
+        let rig = Rig::new(Options { tls: Some(tls), ..Options::default() });
         let address = rig.listen("127.0.0.1:0");
         rig.listen(&format!("unix:{}/sock", folder.display()));
         let uri = |user, file| format!("'nbds://{user}@{address}/disk?tls-psk-file={file}'");

@@ -97,6 +97,7 @@ fn node_status(view: &View, member: &Member, state: State, report: Option<&NodeR
         logs: figure(|r| r.keeper.logs),
         attached_disks: figure(|r| r.attached_disks),
         bytes_copied: figure(|r| r.holder.bytes_copied),
+        traffic: report.map(|report| report.traffic.clone()).unwrap_or_default(),
         scrub: report.map(|report| scrub_progress(report.holder.scrub)).unwrap_or_default(),
         drives: report.map(|report| report.drives.clone()).unwrap_or_default(),
     }

@@ -11,6 +11,9 @@ use super::format::{Format, HEAD_SIZE};
 const BLOCK_SIZE: usize = size_of::<tar::Header>();
 /// The files of an OVA that aren't disks, besides its manifest.
 const OVA_EXTRAS: [&str; 3] = [".ovf", ".cert", ".nvram"];
+/// What macOS, Windows and KDE leave in a directory that has been looked at.
+const DESKTOP_FILES: [&str; 6] =
+    [".ds_store", ".volumeicon.icns", "thumbs.db", "ehthumbs.db", "desktop.ini", ".directory"];
 /// A file with such a name is meant as a disk, even if a failed download has left it empty, or text.
 const DISK_SUFFIXES: [&str; 7] = [".img", ".raw", ".qcow2", ".vmdk", ".vhdx", ".vhd", ".vdi"];
 /// macOS adds such a file for each one that has extended attributes.
@@ -40,10 +43,13 @@ pub fn only_disk_in(head: &[u8], mut stream: impl Read, outer: &str) -> Result<(
         let name = comparable(sparse.name.as_ref().unwrap_or(&path));
         let head = read_up_to(&mut entry, HEAD_SIZE)?;
         if name.ends_with(".mf") && !head.starts_with(APPLE_DOUBLE_SIGNATURE) {
-            manifest = String::from_utf8_lossy(&head).into_owned();
+            manifest = kelpie_client::decode_text(&head)
+                .map_err(|cause| ImageError::Manifest(format!("can't be read: {cause}")))?;
         } else if sparse.size.is_some() || may_be_disk(&name, &head) {
-            if disk.is_some() {
-                return Err(not_one_disk("several disks or other files"));
+            if let Some((first, _)) = &disk {
+                return Err(not_one_disk(format!(
+                    "several disks or other files, such as {first:?} and {name:?}"
+                )));
             }
             let stored = spool(head.chain(entry))?;
             if stored.metadata()?.len() != size {
@@ -55,7 +61,7 @@ pub fn only_disk_in(head: &[u8], mut stream: impl Read, outer: &str) -> Result<(
     }
     // An outer layer has its checksum at its end.
     io::copy(&mut archive.into_inner(), &mut io::sink())?;
-    let (name, disk) = disk.ok_or_else(|| not_one_disk("no disk"))?;
+    let (name, disk) = disk.ok_or_else(|| not_one_disk("no disk".into()))?;
     check_manifest(&manifest, &names, &name, &disk)?;
     Ok((name, disk))
 }
@@ -67,7 +73,9 @@ fn comparable(path: &str) -> String {
 
 fn may_be_disk(name: &str, head: &[u8]) -> bool {
     let is_note = head.is_empty() || Format::of(head) == Format::Text;
-    let is_extra = OVA_EXTRAS.iter().any(|it| name.ends_with(it)) || head.starts_with(APPLE_DOUBLE_SIGNATURE);
+    let is_extra = OVA_EXTRAS.iter().any(|it| name.ends_with(it))
+        || DESKTOP_FILES.contains(&name)
+        || head.starts_with(APPLE_DOUBLE_SIGNATURE);
     !is_extra && (!is_note || DISK_SUFFIXES.iter().any(|it| name.ends_with(it)))
 }
 
@@ -80,7 +88,7 @@ fn name_and_checksum(line: &str) -> Option<(&str, &str)> {
 }
 
 fn check_manifest(manifest: &str, names: &[String], disk_name: &str, disk: &File) -> Result<(), ImageError> {
-    for line in manifest.trim_start_matches('\u{feff}').lines().filter(|line| !line.trim().is_empty()) {
+    for line in manifest.lines().filter(|line| !line.trim().is_empty()) {
         let unreadable = || ImageError::Manifest(format!("has the line {line:?}, which can't be checked"));
         let (name, stated) = name_and_checksum(line.trim()).ok_or_else(unreadable)?;
         if !names.contains(&comparable(name)) {

@@ -39,7 +39,7 @@ pub enum ImageError {
     #[error(
         "it is a tar or ova archive with {has}. Unpack it, and import one disk. If it is a raw disk, give `--format raw{outer}`"
     )]
-    NotOneDisk { has: &'static str, outer: String },
+    NotOneDisk { has: String, outer: String },
     #[error("it is a {0} image whose end is missing")]
     Truncated(Container),
     #[error(
