@@ -17,7 +17,7 @@ The rules cost one confirmation for each session and epoch, and a rebooted host 
 
 `a_later_folder_brings_nothing_back_beside_hosts_whose_anchors_stayed` and `a_node_that_never_stopped_brings_nothing_back_and_a_second_restore_is_whole` are tests, and `a_node_that_never_stopped_overwrites_no_restored_block` was the expected failure. The pauses of rules 2 and 3 are tested only in the model.
 
-These rules guard only against write-back. The node's checkpoint also had restored blocks freed, which is [bug 3522](3522-survivor-s-checkpoint-frees-restored-blocks.md). Its writer also gave its history to restored keepers, which is [bug 3520](3520-survivor-seats-restored-keepers.md), and before format 12 can still erase their logs, which is [bug 3521](3521-survivor-erases-an-earlier-branch.md). The rest of this page is from before the anchor.
+These rules guard only against write-back. The node's checkpoint also had restored blocks freed, which is [bug 3522](3522-survivor-s-checkpoint-frees-restored-blocks.md). Its writer also gave its history to restored keepers, which is [bug 3520](3520-survivor-seats-restored-keepers.md), and erased their logs, which is bugs [3521](3521-survivor-erases-an-earlier-branch.md) and [3600](3600-survivor-points-restored-homes-away.md). The rest of this page is from before the anchor.
 
 ## How it showed
 

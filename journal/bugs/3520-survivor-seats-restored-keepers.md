@@ -20,26 +20,19 @@ Bug 1728's tests missed it because they drop the client and start all hosts in o
 
 ## Fix
 
-A newcomer that may have been restored is briefed only once a quorum of the old set has stored the move. That roster is made after the install is answered, and restored keepers store nothing as their old seats. The model `late_writers` has a counterexample without the rule.
+A newcomer is briefed only once a quorum of the old set has stored the move. That roster is made after the install is answered, and restored keepers store nothing as their old seats. The model `late_writers` has a counterexample without the rule.
 
-The rule adds no message, and no move could end without that quorum anyway. It costs one round trip with a sync, and only for these newcomers:
+The rule adds no message, and no move could end without that quorum anyway. It costs each move one round trip with a sync. An evacuation waits for its first set too, and does without it from then on.
 
-- a keeper of the old set with a new tenure, which is what its anchor gives it;
-- any other, if the epoch doesn't list its incarnation, or doesn't show a quorum of the old seats running.
+A writer of 0.3.0 doesn't keep that rule. So a keeper that knows of its restore also gives no seat to a writer whose old set doesn't answer it, by [bug 3521](3521-survivor-erases-an-earlier-branch.md)'s fix.
 
 | Option | |
 |---|---|
-| Hold back every newcomer | Only thought through. It is simpler, and closes the gap below. It slows every move, and changes the schedule of nearly every seed, so it should come early in a release. |
+| Hold back only newcomers that the epoch or a new tenure shows may be restored | Built first, so as to leave most seeds as they were. It missed a listed host that was no keeper while the epoch still showed the old seats running, and the newcomers of an evacuation. |
 | Confirm before each install | Only thought through. The restore can come between the two. It also needs a quorum of the new set, so a move couldn't leave a destination that has died. |
 | Have `--keep` end the other side's sessions | Only thought through. The harm is done by then. |
 | Have a copy refuse installs until an epoch lists it | Only thought through. The writer may outlast that, and logs would wait for the voters. |
 
-## What is left
-
-Before format 12, the install itself can erase a log: [bug 3521](3521-survivor-erases-an-earlier-branch.md).
-
-Three cases were only reasoned. A restored host that was no keeper is briefed at once, if the epoch lists it and still shows three of the old seats running, though their hosts have yet to start. So is a newcomer of an evacuation, which must be able to end without its first set. And a gateway of 0.3.0 doesn't keep the rule.
-
 ## Tests
 
-In `left_out::`, `a_writer_that_never_stopped_hides_no_fork_by_seating_restored_keepers` is the first harm. `a_writer_that_never_stopped_gives_its_mark_to_no_restored_keeper` and `emptying_a_writer_that_never_stopped_ends_the_fork` are the second. `a_writer_that_never_stopped_gives_its_mark_to_no_restored_newcomer` has hosts that were no keepers.
+In `left_out::`, `a_writer_that_never_stopped_hides_no_fork_by_seating_restored_keepers` is the first harm. `a_writer_that_never_stopped_gives_its_mark_to_no_restored_keeper` and `emptying_a_writer_that_never_stopped_ends_the_fork` are the second. `a_writer_that_never_stopped_gives_its_mark_to_no_restored_newcomer` has hosts that were no keepers. `restored_hosts_take_no_seat_from_a_writer_that_would_brief_them_at_once` has the writer's rule off.

@@ -764,12 +764,13 @@ Each bug that isn't fixed is among the [known issues](../../README.md#known-issu
 | [3500](3500-late-copy-withdraws-anothers-part.md) | a late copy of `disk migrate` detaches another command's part at a removed node | fixed |
 | [3510](3510-full-keepers-are-asked-before-a-newcomer.md) | an evacuation can go on asking full keepers, and never its newcomer | fixed |
 | [3520](3520-survivor-seats-restored-keepers.md) | a node that runs on through a restore gives its undone history to restored keepers | fixed |
-| [3521](3521-survivor-erases-an-earlier-branch.md) | a node that runs on through a restore erases restored logs of an earlier branch | **partly fixed** |
+| [3521](3521-survivor-erases-an-earlier-branch.md) | a node that runs on through a restore erases restored logs of an earlier branch | fixed |
 | [3522](3522-survivor-s-checkpoint-frees-restored-blocks.md) | the checkpoint of a node that runs on through a restore has restored blocks freed | fixed |
 | [3523](3523-confirm-voter-must-be-run-twice.md) | `confirm-voter` must be run twice after a restore that interrupted an epoch | **open** |
 | [3530](3530-a-drain-holds-up-a-takeover.md) | a drain keeps logs from being taken over after a power cut and two losses | fixed |
 | [3540](3540-lookup-waits-for-a-detour.md) | a takeover across a cut first waits 3 s to look the disk's name up | fixed |
 | [3541](3541-torn-overwrite-refuses-a-removal.md) | after a power cut during write-back, a harmless removal can be refused | **open** |
+| [3600](3600-survivor-points-restored-homes-away.md) | a node that runs on through a restore has restored homes drop their logs | fixed |
 | [3780](3780-text-files-read-in-many-ways.md) | an NBD key file with a byte order mark is accepted, and its first key never works | fixed |
 | [3781](3781-desktops-files-in-an-archive.md) | an archive of one image is refused for its desktop's own files | fixed |
 | [3782](3782-full-data-directory-has-no-metric.md) | a full data directory has no metric or alert | fixed |

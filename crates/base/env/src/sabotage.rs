@@ -30,6 +30,10 @@ pub enum Rule {
     IgnoreAuthorOrder,
     /// A keeper move ends before the tail is on the new set.
     MoveWithoutTail,
+    /// A keeper that may have been restored gives up its log to any writer, as one of 0.3.0 does.
+    TrustLateWriters,
+    /// A writer gives a newcomer its mark before the old set has stored the move, as one of 0.3.0 does.
+    BriefNewcomersAtOnce,
     /// A checkpoint goes ahead when one holder has the data.
     CheckpointOnOneCopy,
     /// A surplus copy is dropped without asking the holders.

@@ -29,8 +29,8 @@ pub enum Feature {
     Provisioning,
     /// Disks whose ids say that they are striped, and the catalog's record that hands such an id out.
     StripedDisks,
-    /// A keeper that may have been restored erases a log of another branch only for a writer that has been confirmed since.
-    ConfirmedInstalls,
+    /// Every keeper that may have been restored asks a writer's other keepers before it gives up a log.
+    WaryKeepers,
     /// A command may pass over the withdrawal of a part at a removed node, which a disk's writer must allow for.
     QuietWithdrawals,
 }
@@ -45,7 +45,7 @@ impl Feature {
             Self::Provisioning => 12,
             Self::Machines | Self::Devices => 12,
             Self::StripedDisks => 12,
-            Self::ConfirmedInstalls => 12,
+            Self::WaryKeepers => 12,
             Self::QuietWithdrawals => 12,
             Self::LeakedSecrets | Self::FreshTokens => 12,
         }

@@ -53,7 +53,7 @@ pub(crate) enum Refusal {
     /// It can't accept the records again without their payloads.
     NeedsPayloads,
     /// The log is to be created, and the keeper knows of one with its id. To any other install: the keeper may have been
-    /// restored, and erases its log of another branch only for a [`ConfirmedInstall`].
+    /// restored, and too few of the writer's seats have answered it.
     Exists,
     /// The keeper's epoch shows that the destination of a move has a node that has gone.
     OutdatedMove,
@@ -187,26 +187,6 @@ impl Call for Install {
 
     fn is_well_formed(&self) -> bool {
         is_in_range(self.stamp.generation)
-    }
-}
-
-/// An [`Install`] from a writer whose old set has confirmed it since the keeper answered as `replaces`.
-#[derive(Serialize, Deserialize)]
-pub(crate) struct ConfirmedInstall {
-    pub install: Install,
-    pub replaces: Seat,
-}
-
-impl Call for ConfirmedInstall {
-    const KIND: Kind = Kind::ConfirmedInstall;
-    type Reply = Result<Seat, Refusal>;
-
-    fn lane(&self) -> Lane {
-        self.install.lane()
-    }
-
-    fn is_well_formed(&self) -> bool {
-        self.install.is_well_formed()
     }
 }
 

@@ -21,7 +21,6 @@ pub enum Kind {
     Ask = 10,
     AskWithEnd = 222,
     Install = 11,
-    ConfirmedInstall = 223,
     Brief = 12,
     Append = 13,
     Confirm = 14,
@@ -110,7 +109,6 @@ impl Kind {
     pub(crate) const fn family(self) -> Self {
         match self {
             Self::AskWithEnd => Self::Ask,
-            Self::ConfirmedInstall => Self::Install,
             Self::StageRuns => Self::Stage,
             Self::ReadRuns => Self::Read,
             other => other,

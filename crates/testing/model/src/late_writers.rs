@@ -2,8 +2,9 @@
 //!
 //! It has committed records that the restore undoes, and sends a change that would replace a restored block. It may
 //! pause anywhere. The restore reboots the keepers, which then confirm nothing, and the holder.
-//! It also offers a seat to a keeper, whose restored log its brief would replace. If that is of an earlier branch, the
-//! install itself would erase it: `log/src/keeper/acceptor.rs`.
+//! It also offers a seat to a keeper, whose restored log its brief would replace. The install itself erases an earlier
+//! branch, and a pointer or a dismissal any: `log/src/keeper/backups.rs`. The writer may send those at any time, as one
+//! of 0.3.0 does, and they may take any time to arrive.
 
 use stateright::{Model, Property};
 
@@ -20,10 +21,10 @@ pub enum Rule {
     RefuseEarlierEpochs,
     /// A newcomer is briefed only once the old seats have stored the move.
     BriefAfterOldSet,
-    /// A keeper that has gone back erases another branch only for a writer that the old seats have confirmed.
-    ConfirmBeforeErasing,
-    /// That install names the seat that the keeper had before the confirmation.
-    NameReplacedSeat,
+    /// A keeper that has rebooted erases its log only once the writer's old seats have answered.
+    HearOldSetBeforeErasing,
+    /// It asks them itself. The writer's own confirmation may be from before the restore.
+    KeeperAsks,
 }
 
 pub const SUITE: Suite<(), Rule> = Suite {
@@ -34,8 +35,8 @@ pub const SUITE: Suite<(), Rule> = Suite {
         (Rule::RefuseWhileUnlisted, ()),
         (Rule::RefuseEarlierEpochs, ()),
         (Rule::BriefAfterOldSet, ()),
-        (Rule::ConfirmBeforeErasing, ()),
-        (Rule::NameReplacedSeat, ()),
+        (Rule::HearOldSetBeforeErasing, ()),
+        (Rule::KeeperAsks, ()),
     ],
     harmless: &[],
     hunt: Search::BreadthFirst,
@@ -70,18 +71,16 @@ struct State {
     has_newcomer: bool,
     /// The old seats have stored a roster that names it.
     is_move_stored: bool,
-    /// The keeper has gone back to an earlier branch, alone or with the others.
-    has_earlier_branch: bool,
-    /// The writer has asked for its seat, and whether that is still the one.
-    knows_seat: Option<bool>,
-    is_confirmed_since_asking: bool,
+    /// The keeper has gone back, alone or with the others, and has had no seat since.
+    has_old_log: bool,
+    /// The old seats have answered it since it last started. That is only in its memory.
+    has_heard_old_set: bool,
     has_erased_stray: bool,
 }
 
 impl State {
     fn take_keeper_back(&mut self) {
-        (self.has_earlier_branch, self.has_newcomer) = (true, false);
-        self.knows_seat = self.knows_seat.map(|_| false);
+        (self.has_old_log, self.has_newcomer, self.has_heard_old_set) = (true, false, false);
     }
 }
 
@@ -98,7 +97,8 @@ enum Action {
     Brief,
     /// Only the keeper does, and nothing is undone.
     GoBack,
-    AskSeat,
+    /// The keeper asks the old seats, and a quorum answers.
+    HearOldSet,
     Erase,
     /// Only the holder does, and nothing is undone.
     Reboot,
@@ -124,8 +124,8 @@ impl Model for LateWriters {
         actions.extend([Action::Learn, Action::Send, Action::Reboot, Action::Restore]);
         actions.push(if state.has_newcomer { Action::Brief } else { Action::Install });
         actions.extend((state.has_newcomer && !state.is_restored).then_some(Action::StoreMove));
-        actions.push(if state.has_earlier_branch { Action::AskSeat } else { Action::GoBack });
-        actions.extend((state.has_earlier_branch && state.knows_seat.is_some()).then_some(Action::Erase));
+        actions.push(if state.has_old_log { Action::Erase } else { Action::GoBack });
+        actions.extend((state.has_old_log && !state.is_restored).then_some(Action::HearOldSet));
         if state.newest_epoch < EPOCHS {
             actions.push(Action::NextEpoch);
             actions.extend(state.listed_in.is_none().then_some(Action::List));
@@ -143,10 +143,7 @@ impl Model for LateWriters {
                 state.listed_in = Some(state.newest_epoch);
             }
             Action::Learn => state.writer_s_epoch = state.newest_epoch,
-            Action::Confirm => {
-                state.confirmed_in = Some(state.writer_s_epoch);
-                state.is_confirmed_since_asking = true;
-            }
+            Action::Confirm => state.confirmed_in = Some(state.writer_s_epoch),
             Action::Send => {
                 self.require(Rule::ConfirmInEachEpoch, state.confirmed_in == Some(state.writer_s_epoch))?;
                 state.in_flight |= 1 << state.writer_s_epoch;
@@ -167,11 +164,12 @@ impl Model for LateWriters {
             }
             Action::Reboot => (state.has_rebooted, state.listed_in) = (true, None),
             Action::GoBack => state.take_keeper_back(),
-            Action::AskSeat => (state.knows_seat, state.is_confirmed_since_asking) = (Some(true), false),
+            Action::HearOldSet => state.has_heard_old_set = true,
             Action::Erase => {
-                self.require(Rule::ConfirmBeforeErasing, state.is_confirmed_since_asking)?;
-                self.require(Rule::NameReplacedSeat, state.knows_seat == Some(true))?;
-                state.has_earlier_branch = false;
+                let takes_writer_s_word =
+                    self.without == Some(Rule::KeeperAsks) && state.confirmed_in.is_some();
+                self.require(Rule::HearOldSetBeforeErasing, state.has_heard_old_set || takes_writer_s_word)?;
+                state.has_old_log = false;
                 state.is_overwritten |= state.is_restored;
                 state.has_erased_stray |= !state.is_restored;
             }

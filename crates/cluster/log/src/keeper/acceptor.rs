@@ -6,17 +6,29 @@
 use std::rc::Rc;
 
 use kelpie_env::sabotage::{Rule, broken};
-use kelpie_epoch::Feature;
 use kelpie_types::{LogId, NodeId};
 
 use super::Keeper;
 use super::kept::Kept;
 use crate::claim::Claim;
-use crate::messages::{
-    Ask, AskWithEnd, Authority, Brief, ConfirmedInstall, Dismiss, Holdings, Install, Refusal, Standing,
-};
+use crate::messages::{Ask, AskWithEnd, Authority, Brief, Dismiss, Holdings, Install, Refusal, Standing};
 use crate::record::Generation;
 use crate::roster::{Roster, Seat};
+
+impl Kept {
+    fn check_install(&self, install: &Install) -> Result<(), Refusal> {
+        // A shard starts again under its old id, so a pointer to its lost keepers isn't in the way.
+        let exists =
+            if install.log.disk().is_some() { self.duty.roster.is_some() } else { self.mark.is_some() };
+        if install.is_creation && exists {
+            return Err(Refusal::Exists);
+        }
+        if install.stamp.generation < self.duty.promised {
+            return Err(Refusal::Fenced(self.duty.promised));
+        }
+        self.check_rank(install.branch, install.stamp.generation)
+    }
+}
 
 impl Keeper {
     pub(super) async fn ask(self: Rc<Self>, from: NodeId, ask: Ask) -> Standing {
@@ -73,37 +85,18 @@ impl Keeper {
         }
     }
 
-    fn may_be_restored(&self, kept: &Kept) -> bool {
+    pub(super) fn may_be_restored(&self, kept: &Kept) -> bool {
         self.started_on_copy || kept.is_from_copy()
     }
 
-    /// Whether the install would erase what may be a backup's last copy. Its writer may have run on through the restore.
-    fn would_erase_backup(&self, kept: &Kept, install: &Install) -> bool {
-        !install.is_creation
-            && !kept.is_on(install.branch)
-            && kept.mark.is_some()
-            && self.may_be_restored(kept)
-            && self.peers.view().allows(Feature::ConfirmedInstalls)
-    }
-
     pub(super) async fn install(self: Rc<Self>, from: NodeId, install: Install) -> Result<Seat, Refusal> {
-        self.install_over(None, from, install).await
-    }
-
-    pub(super) async fn confirmed_install(
-        self: Rc<Self>,
-        from: NodeId,
-        ConfirmedInstall { install, replaces }: ConfirmedInstall,
-    ) -> Result<Seat, Refusal> {
-        self.install_over(Some(replaces), from, install).await
-    }
-
-    async fn install_over(
-        &self,
-        replaces: Option<Seat>,
-        from: NodeId,
-        install: Install,
-    ) -> Result<Seat, Refusal> {
+        // First, since a writer that has been replaced must be told so, whether or not its keepers answer.
+        if let Some(kept) = self.logs.borrow().get(&install.log) {
+            kept.check_install(&install)?;
+        }
+        if !self.may_install(from, &install).await {
+            return Err(Refusal::Exists);
+        }
         let is_new = !self.logs.borrow().contains_key(&install.log);
         if is_new && !self.make_room(0, || Claim::Grow).await {
             return Err(Refusal::NoRoom);
@@ -111,20 +104,7 @@ impl Keeper {
         let tenure = {
             let mut logs = self.logs.borrow_mut();
             let kept = logs.entry(install.log).or_insert_with(|| Kept::new(install.log));
-            // A shard starts again under its old id, so a pointer to its lost keepers isn't in the way.
-            let exists =
-                if install.log.disk().is_some() { kept.duty.roster.is_some() } else { kept.mark.is_some() };
-            if install.is_creation && exists {
-                return Err(Refusal::Exists);
-            }
-            if install.stamp.generation < kept.duty.promised {
-                return Err(Refusal::Fenced(kept.duty.promised));
-            }
-            kept.check_rank(install.branch, install.stamp.generation)?;
-            let seat = kept.duty.tenure.map(|tenure| self.seat(tenure));
-            if self.would_erase_backup(kept, &install) && replaces != seat {
-                return Err(Refusal::Exists);
-            }
+            kept.check_install(&install)?;
             let tenure = kept.join(&self.wal, install.branch, || self.peers.rt().random());
             (kept.duty.promised, kept.duty.writer) = (install.stamp.generation, Some(from));
             kept.hear_writer(self.peers.rt().now());
@@ -192,7 +172,13 @@ impl Keeper {
     pub(super) async fn dismiss(self: Rc<Self>, _: NodeId, dismiss: Dismiss) {
         match dismiss {
             Dismiss::Release(log, generation) => self.release(log, generation),
-            Dismiss::Retire(log, roster) => self.retire(log, roster),
+            Dismiss::Retire(log, roster) => {
+                if self.may_retire(log, &roster).await {
+                    self.retire(log, roster);
+                }
+            }
+            // The tombstone may have been undone. Such a log is an orphan, so this keeper will ask the catalog itself.
+            Dismiss::Destroy(log) if self.may_hold_backup(log) => {}
             Dismiss::Destroy(log) => self.destroy(log),
             Dismiss::Withdraw(log, generation) => self.withdraw(log, generation),
             Dismiss::Strand(log, generation, note) => self.strand(log, generation, note).await,

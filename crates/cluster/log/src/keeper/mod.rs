@@ -2,6 +2,7 @@
 
 mod acceptor;
 mod appends;
+mod backups;
 mod bulk;
 mod contents;
 mod disowned;
@@ -98,7 +99,6 @@ impl Keeper {
         peers.serve(&keeper, Self::ask);
         peers.serve(&keeper, Self::ask_with_end);
         peers.serve(&keeper, Self::install);
-        peers.serve(&keeper, Self::confirmed_install);
         peers.serve(&keeper, Self::brief);
         peers.serve_directly(&keeper, Self::append);
         peers.serve_directly(&keeper, Self::confirm);

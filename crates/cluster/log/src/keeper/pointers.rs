@@ -58,6 +58,9 @@ impl Keeper {
         if let Some(kept) = self.logs.borrow().get(&log) {
             kept.check_rank(roster.ancestry.branch(), roster.stamp.generation)?;
         }
+        if !self.may_retire(log, &roster).await {
+            return Ok(false);
+        }
         let claim = if self.logs.borrow().contains_key(&log) { Claim::Free } else { Claim::Note };
         if self.wal.has_room(0, claim.must_leave()) && !roster.nodes().contains(&self.peers.me()) {
             self.logs.borrow_mut().entry(log).or_insert_with(|| Kept::new(log));

@@ -1,8 +1,11 @@
 //! Keepers whose cluster has gone back to a backup, and folders of the history that this undid. No epoch tells of it.
 
+use kelpie_epoch::Feature;
 use kelpie_sim_env::DriveImage;
 
 use super::*;
+use crate::messages::{Dismiss, Install, Point};
+use crate::roster::Roster;
 use crate::{Replay, TakeoverError};
 
 const PAUSE: Duration = Duration::from_secs(2);
@@ -218,4 +221,83 @@ fn two_reboots_begin_no_branch() {
     let _writer = rig.save(0, writer, "monday", 1);
     [0, 1].into_iter().for_each(|node| rig.reboot(node, None));
     assert!(!rig.try_take_over(0).unwrap().2);
+}
+
+/// Bug 3521. Node 0 runs on, while the others go back to Monday, when the log was on its homes.
+#[test]
+fn a_writer_that_never_stopped_points_no_restored_home_away_from_its_log() {
+    let (mut rig, writer) = Rig::of(30, 0);
+    let epoch = Epoch { format: Feature::WaryKeepers.format(), ..Epoch::clone(&rig.views.borrow()) };
+    let view = View::new(epoch);
+    rig.views.send_replace(view.clone());
+    let writer = rig.save(0, writer, "monday", 1);
+    let monday = rig.back_up();
+    writer.follow_this_node();
+    rig.world.run_for(PAUSE);
+    let _writer = rig.save(0, writer, "tuesday", 1);
+
+    let (homes, near) = (view.keepers(LOG.partition()), view.keepers_near(NodeId(0)).unwrap());
+    let was_left = |node: NodeId| homes.contains(&node) && !near.contains(&node);
+    let (first, rest): (Vec<_>, Vec<_>) = (0..30).partition(|&node| was_left(NodeId(node as u64)));
+    rig.nodes[1..].iter().for_each(|node| node.machine.power_cut());
+    first.iter().for_each(|&node| rig.reboot(node, Some(&monday[node])));
+    rig.world.run_for(2 * PAUSE);
+    rest.iter().for_each(|&node| rig.reboot(node, Some(&monday[node])));
+    rig.expect(first[0], "monday");
+}
+
+/// Bug 3521. Three keepers go back to Monday, and get a message of Tuesday's writer. Nothing on its side can stop that,
+/// if it runs 0.3.0 or was paused as it sent it.
+fn restored_logs_outlast(send: impl AsyncFn(&Logs, NodeId, Roster) + 'static) {
+    let (mut rig, writer) = Rig::of(6, 0);
+    let _writer = rig.save(0, writer, "monday", 1);
+    let monday = rig.back_up();
+    rig.cut_power(None);
+    let _writer = rig.save(0, rig.take_over(0), "tuesday", 1);
+    let logs = rig.nodes[0].logs.clone();
+    let mut roster = rig.on(0, async move { logs.poll(LOG, Purpose::Look).await.roster }).unwrap();
+    let targets: Vec<_> = roster.nodes().into_iter().filter(|node| node.0 != 0).take(3).collect();
+    let (first, rest): (Vec<_>, Vec<_>) = (0..6).partition(|&node| targets.contains(&NodeId(node as u64)));
+    roster.seats.retain(|seat| !targets.contains(&seat.node));
+    roster.stamp.serial += 1;
+
+    rig.nodes[1..].iter().for_each(|node| node.machine.power_cut());
+    first.iter().for_each(|&node| rig.reboot(node, Some(&monday[node])));
+    let logs = rig.nodes[0].logs.clone();
+    rig.on(0, async move {
+        for node in targets {
+            send(&logs, node, roster.clone()).await;
+        }
+    });
+    rig.world.run_for(PAUSE);
+    rest.iter().for_each(|&node| rig.reboot(node, Some(&monday[node])));
+    rig.expect(1, "monday");
+}
+
+#[test]
+fn a_late_install_erases_no_restored_log() {
+    restored_logs_outlast(async |logs, node, roster| {
+        let (stamp, branch) = (roster.stamp, roster.ancestry.branch());
+        let install = Install { log: LOG, stamp, branch, is_creation: false, optional_move: None };
+        _ = logs.call_synced(node, install, PAUSE).await;
+    });
+}
+
+#[test]
+fn a_late_pointer_erases_no_restored_log() {
+    restored_logs_outlast(async |logs, node, roster| {
+        _ = logs.call_synced(node, Point { log: LOG, roster }, PAUSE).await;
+    });
+}
+
+#[test]
+fn a_late_retirement_erases_no_restored_log() {
+    restored_logs_outlast(async |logs, node, roster| {
+        logs.dismiss(&[node], Dismiss::Retire(LOG, roster)).await
+    });
+}
+
+#[test]
+fn a_late_deletion_erases_no_restored_log() {
+    restored_logs_outlast(async |logs, node, _| logs.dismiss(&[node], Dismiss::Destroy(LOG)).await);
 }

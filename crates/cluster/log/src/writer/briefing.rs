@@ -3,7 +3,7 @@
 use std::rc::Rc;
 use std::time::Duration;
 
-use kelpie_epoch::View;
+use kelpie_env::sabotage::{Rule, broken};
 
 use super::members::Member;
 use super::{Shared, State};
@@ -15,37 +15,24 @@ const RETRY: Duration = Duration::from_millis(250);
 const RETRY_WHEN_DOWN: Duration = Duration::from_secs(1);
 
 impl State {
-    fn seats_to_brief(&self, view: &View) -> Vec<Seat> {
+    fn seats_to_brief(&self) -> Vec<Seat> {
         let is_due = |member: &Member| !member.gone && !member.being_briefed && !self.is_current(member);
-        self.members.seats(|member| !self.deposed && is_due(member) && !self.awaits_old_set(member, view))
+        self.members.seats(|member| !self.deposed && is_due(member) && !self.awaits_old_set(member))
     }
 
     /// This writer may have run on while all other hosts were restored. Its brief would then give a restored keeper an
     /// undone mark, and end the note that tells the backup from this history. Restored keepers store nothing as their old
     /// seats, so a quorum of those that has stored the move rules that out. No move can end without one anyway.
-    fn awaits_old_set(&self, member: &Member, view: &View) -> bool {
+    fn awaits_old_set(&self, member: &Member) -> bool {
         let roster = &self.roster;
-        // An evacuation must be able to end without its first set.
+        // An evacuation does without its first set, once that has stored it.
         let is_newcomer =
-            member.stamp.is_none() && !roster.is_evacuating && !roster.seats.contains(&member.seat);
+            member.stamp.is_none() && self.quorum.is_joint() && !roster.seats.contains(&member.seat);
         let has_stored_move = || {
             let stored = self.members.bits(&roster.seats) & self.members.briefed_on(roster.stamp);
             stored.count_ones() as usize >= quorum_size(&roster.seats)
         };
-        is_newcomer && self.may_be_restored(member.seat, view) && !has_stored_move()
-    }
-
-    /// A keeper that its anchor has found out has a new tenure. Of any other newcomer only the epoch can tell: either it
-    /// is from before that start, or it is from after the old set's end.
-    fn may_be_restored(&self, newcomer: Seat, view: &View) -> bool {
-        let seats = &self.roster.seats;
-        let is_running = |seat: &&Seat| seat.is_current(view) && view.is_up(seat.node);
-        match seats.iter().find(|seat| seat.node == newcomer.node && seat.is_filled()) {
-            Some(former) => former.tenure != newcomer.tenure,
-            None => {
-                !newcomer.is_current(view) || seats.iter().filter(is_running).count() < quorum_size(seats)
-            }
-        }
+        is_newcomer && !has_stored_move() && !broken(Rule::BriefNewcomersAtOnce)
     }
 }
 
@@ -53,7 +40,7 @@ impl Shared {
     pub(super) async fn keep_seats_briefed(self: Rc<Self>) {
         loop {
             let changed = self.seating.notified();
-            let due = self.state.borrow().seats_to_brief(&self.logs.peers().view());
+            let due = self.state.borrow().seats_to_brief();
             due.into_iter().for_each(|seat| self.brief(seat));
             changed.await;
         }

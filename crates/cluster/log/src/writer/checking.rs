@@ -9,6 +9,7 @@ use futures::channel::mpsc;
 use futures::future::join_all;
 use futures::stream::FuturesUnordered;
 use kelpie_env::FULL_PACKET;
+use kelpie_epoch::Feature;
 use kelpie_peers::{Call, Once};
 
 use super::members::Member;
@@ -119,9 +120,15 @@ impl Shared {
         }
     }
 
+    /// For an install or a pointer. A keeper of 0.3.0 takes either from a writer that has run on through its restore.
+    pub(super) async fn may_erase_logs(&self) -> bool {
+        self.logs.peers().view().allows(Feature::WaryKeepers)
+            || Box::pin(self.is_confirmed_by_old_set()).await
+    }
+
     /// Whether a quorum of the committing set answers as its seats, from now on. A move's destination has no say, since
     /// the install that this is for may be to replace it.
-    pub(super) async fn is_confirmed_by_old_set(&self) -> bool {
+    async fn is_confirmed_by_old_set(&self) -> bool {
         let set = self.state.borrow().roster.committing_set().to_vec();
         let seats = set.iter().filter(|seat| seat.is_filled());
         let mut answers = FuturesUnordered::from_iter(seats.map(|&seat| self.ask_consent(seat, false)));

@@ -90,6 +90,9 @@ impl Shared {
             let state = self.state.borrow();
             (state.roster.clone(), state.missing_pointers(homes, view))
         };
+        if !self.may_erase_logs().await {
+            return self.rt().sleep(POINT_RETRY).await;
+        }
         let calls = missing.into_iter().map(async |pointer| {
             let point = Point { log: self.log, roster: roster.clone() };
             let reply = self.logs.call_synced(pointer.home, point, PATIENCE).await;

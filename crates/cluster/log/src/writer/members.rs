@@ -170,6 +170,10 @@ pub(super) struct Quorum {
 }
 
 impl Quorum {
+    pub fn is_joint(&self) -> bool {
+        self.sets.len() > 1
+    }
+
     pub fn is_met_in_each_set(&self, have: Bits) -> bool {
         self.sets.iter().all(|&(set, needed)| (set & have).count_ones() as usize >= needed)
     }

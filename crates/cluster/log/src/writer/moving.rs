@@ -14,7 +14,7 @@ use kelpie_types::{COPIES, KEEPERS, NodeId};
 use super::members::Member;
 use super::{Deposed, Shared, State};
 use crate::PATIENCE;
-use crate::messages::{Ask, ConfirmedInstall, Dismiss, Install, Refusal};
+use crate::messages::{Dismiss, Install, Refusal};
 use crate::roster::{Placement, Roster, Seat, Stamp};
 
 const RETRY: Duration = Duration::from_millis(500);
@@ -160,7 +160,7 @@ impl Shared {
                 return None;
             }
         }
-        if self.must_spare(node) {
+        if self.must_spare(node) || !self.may_erase_logs().await {
             return None;
         }
         if !self.state.borrow().invited.contains(&node) {
@@ -173,10 +173,7 @@ impl Shared {
             is_creation: false,
             optional_move: self.state.borrow().optional_move,
         };
-        let mut reply = self.logs.call_synced(node, install, PATIENCE).await.ok()?;
-        if reply == Err(Refusal::Exists) {
-            reply = Box::pin(self.install_over_backup(node, install)).await?;
-        }
+        let reply = self.logs.call_synced(node, install, PATIENCE).await.ok()?;
         if let Err(Refusal::Fenced(by)) = reply {
             self.logs.saw(by);
             self.depose("a newcomer has promised a later generation");
@@ -186,15 +183,6 @@ impl Shared {
             self.depose("a keeper that was given up answers again");
         }
         reply.ok()
-    }
-
-    /// The keeper has gone back to another branch. If the old set has too, this writer has run on through a restore, and
-    /// that log is the one to keep. The seat is asked for first, so that no restore can come between proof and install.
-    async fn install_over_backup(&self, node: NodeId, install: Install) -> Option<Result<Seat, Refusal>> {
-        let ask = Ask { log: self.log, fence: None, durable: false };
-        let replaces = self.logs.peers().call(node, ask).await.ok()?.seat?;
-        self.is_confirmed_by_old_set().await.then_some(())?;
-        self.logs.call_synced(node, ConfirmedInstall { install, replaces }, PATIENCE).await.ok()
     }
 
     /// A keeper that a new branch began without may have the last copies of commits until the takeover has ended, and

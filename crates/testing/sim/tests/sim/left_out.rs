@@ -384,6 +384,17 @@ fn a_writer_that_never_stopped_gives_its_mark_to_no_restored_newcomer() {
 }
 
 /// Bug 3520.
+#[cfg(feature = "sabotage")]
+#[test]
+fn restored_hosts_take_no_seat_from_a_writer_that_would_brief_them_at_once() {
+    use kelpie_env::sabotage::{self, Rule};
+    sabotage::set(&[Rule::BriefNewcomersAtOnce]);
+    keep_the_backup_beside_a_writer(Vacancy::TwoKeepers, BESIDE_ANCHORS.last_wait);
+    keep_the_backup_beside_a_writer(Vacancy::TwoKeepers, 8 * QUIET);
+    sabotage::set(&[]);
+}
+
+/// Bug 3520.
 #[test]
 fn emptying_a_writer_that_never_stopped_ends_the_fork() {
     Cluster::simulate(0, Layout::of(7), async |cluster| {
@@ -425,11 +436,20 @@ fn a_writer_that_never_stopped_erases_no_restored_log_of_an_earlier_branch() {
     restore_an_earlier_branch_around_a_writer(Layout::of(5));
 }
 
-// Known issue: bug 3521.
+/// Bug 3521.
 #[test]
-#[should_panic(expected = "a write of the backup is lost")]
 fn a_writer_that_never_stopped_erases_no_restored_log_of_format_11() {
     restore_an_earlier_branch_around_a_writer(Layout { newest_format: 11, ..Layout::of(5) });
+}
+
+/// Bug 3521.
+#[cfg(feature = "sabotage")]
+#[test]
+fn a_writer_that_never_stopped_erases_no_log_of_keepers_that_ask_nobody() {
+    use kelpie_env::sabotage::{self, Rule};
+    sabotage::set(&[Rule::TrustLateWriters]);
+    restore_an_earlier_branch_around_a_writer(Layout { newest_format: 11, ..Layout::of(5) });
+    sabotage::set(&[]);
 }
 
 fn restore_an_earlier_branch_around_a_writer(layout: Layout) {
