@@ -321,7 +321,7 @@ fn a_raw_image_must_be_as_long_as_its_superblock_says() {
         rig.shell(0, &format!("rm -f whole; mke2fs -q -t {kind} whole 1M"));
         check();
     }
-    let others: [&[(usize, &[u8])]; 11] = [
+    let others: [&[(usize, &[u8])]; 14] = [
         &[(0, b"XFSB\0\0\x10\0"), (14, &[1])],
         &[(3, b"NTFS    \0\x02"), (41, &[8])],
         &[(12, &[2]), (20, &[8]), (54, b"FAT12")],
@@ -333,6 +333,9 @@ fn a_raw_image_must_be_as_long_as_its_superblock_says() {
         &[(1024, b"\xe2\xe1\xf5\xe0"), (1036, &[12]), (1061, &[1])],
         &[(1024, b"\x10\x20\xf5\xf2"), (1040, &[12]), (1061, &[1])],
         &[(65600, b"_BHRfS_M"), (65747, &[0x10])],
+        &[(1024, b"H+\0\x04"), (1066, &[0x10]), (1070, &[1])],
+        &[(9564, b"\0\x01\x19\x54"), (8230, &[4]), (8246, &[4])],
+        &[(66908, b"\x19\x01\x54\x19"), (66617, &[4]), (65589, &[4])],
     ];
     for fields in others {
         let mut whole = vec![0; 1 << 20];

@@ -64,6 +64,7 @@ fn formatted_length(head: &[u8]) -> Option<u64> {
     const F2FS: usize = 1024;
     const F2FS_DEVICES: usize = 2201;
     const EROFS: usize = 1024;
+    const HFS_PLUS: usize = 1024;
     const ZFS: usize = 16 << 10;
     const ISO_9660: usize = 32 << 10;
     const BTRFS: usize = 64 << 10;
@@ -96,10 +97,32 @@ fn formatted_length(head: &[u8]) -> Option<u64> {
     } else if has(BTRFS + 64, b"_BHRfS_M") {
         // The size of this device, where there may be several.
         (little(BTRFS + 209, 8)?, 1)
+    } else if has(HFS_PLUS, b"H+\0\x04") || has(HFS_PLUS, b"HX\0\x05") {
+        (big(HFS_PLUS + 44, 4)?, big(HFS_PLUS + 40, 4)?)
     } else {
-        (zfs_length(head.get(ZFS..)?)?, 1)
+        (ufs_length(head).or_else(|| zfs_length(head.get(ZFS..)?))?, 1)
     };
     count.checked_mul(unit)
+}
+
+/// Its superblock has the byte order of the machine that made it, and a new UFS2 leaves an earlier UFS1's in place.
+fn ufs_length(head: &[u8]) -> Option<u64> {
+    const UFS1: u64 = 0x01_1954;
+    const UFS2: u64 = 0x1954_0119;
+    [(64 << 10, false), (64 << 10, true), (8 << 10, false), (8 << 10, true)].into_iter().find_map(
+        |(start, is_big)| {
+            let field = |at: usize, size| {
+                let mut bytes = head.get(start + at..)?;
+                if is_big { bytes.try_get_uint(size) } else { bytes.try_get_uint_le(size) }.ok()
+            };
+            let fragments = match field(1372, 4)? {
+                UFS1 => field(36, 4)?,
+                UFS2 => field(1080, 8)?,
+                _ => return None,
+            };
+            fragments.checked_mul(field(52, 4)?)
+        },
+    )
 }
 
 /// A label is a list of names, types and values in XDR.
