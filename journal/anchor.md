@@ -13,7 +13,7 @@ So the host now keeps a few files elsewhere: a copy of its membership record, a 
 |---|---|---|
 | An anchor that proves memory, so that a power cut is only a crash | an earlier model | One image and two late hosts lose a saved write. |
 | Counting starts, in place of random stamps | the model | A start that is cut short uses a number twice. It takes four starts to show. |
-| Syncing the floor before each answer | reasoning | It closes the last second, and puts a second sync in every write. Not built. |
+| Syncing the floor before each answer | [a trial](bugs/3000-hosts-that-go-back-whole.md#syncing-the-floor-before-each-answer) | It closes the last second. It made the median write three to five times slower, and a full system drive stopped writes. |
 | Syncing it beside the frame | the model | A plain power cut accuses hosts. |
 | Saving it on a fixed tick | built, and run on real nodes | A trial snapshotted an idle cluster, wrote and cut the power within one tick, and nobody was accused. Now the first frame after a quiet second moves the floor at once, at the same greatest rate. |
 | Stamping before the keeper has read its files | built, and the model | If the anchor is lost and the volume goes back with no reboot, only the keeper's marker knows. A power cut just after the new anchor's first save then erased that. The stamp now comes last. |

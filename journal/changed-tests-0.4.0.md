@@ -91,3 +91,13 @@ Another such model read `e5294ae0..d5385adc`, and ran nothing. No limit was loos
 | Bug 2491's expected failure | **Its workload was changed to keep it failing:** the scrubber, which could find the rot by luck, is paused. The seed and assertion are the same, but quicker scrubbing can no longer make it pass. |
 | `following::such_a_keeper_…`, and the `threaded` profile | As strict as before disks could move: at a busy share of 0.6 they neither gather nor spread. Nothing asserts that they are on several threads. |
 | Format 12's record | It follows `PageWriter`'s change into `fill_pages`, which by reading writes the same bytes. |
+
+## Restores around a running node
+
+A model that wrote none of bug 3521's first fix read `cd7453de`'s change to `left_out.rs`.
+
+| Change | Verdict |
+|---|---|
+| `a_writer_that_never_stopped_erases_no_restored_log_of_an_earlier_branch` | As strict. Its body moved into a function unchanged, with the same seed, hosts, waits and assertion, and it lost only `should_panic`. A copy in format 11 took its place as the expected failure. |
+| That copy, with the second fix | It lost only `should_panic`. Its writer is guarded twice before format 12, so a third test turns the keepers' rule off. The second fix's author wrote this row. |
+| The model `late_writers` | `ConfirmBeforeErasing` and `NameReplacedSeat` went with the message that they described. Two rules replace them, under the same properties, and the writer may now erase at any time. The same author wrote this row. |

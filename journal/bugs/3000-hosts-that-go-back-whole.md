@@ -42,4 +42,20 @@ Every bit on every drive of the running hosts is the same in both, memory is emp
 
 Only a counter in hardware, or an operator's word after every power cut, would end it. A node asks for that word wherever images are easy to make.
 
-The last second has the same proof: until the floor is saved, the anchor has the bits that it had at the snapshot. Syncing it before each answer would end that variant, and put a second sync after the first in every write. The two can't overlap, or a plain power cut would accuse hosts (`FloorFollowsSync`, in the model).
+The last second has the same proof: until the floor is saved, the anchor has the bits that it had at the snapshot.
+
+## Syncing the floor before each answer
+
+This was built as a trial of some 30 lines, and not kept. `answer_synced_appends` waited until the anchor had saved a floor above its frame, and `raise_floor` lost its tick. The two syncs can't overlap, or a plain power cut would accuse hosts (`FloorFollowsSync`, in the model).
+
+It ends the last second: `volumes_that_go_back_by_less_than_a_tick_undo_no_write` no longer failed. Hosts whose anchors go back are as they were, so the bug stays.
+
+But every write then needs the anchor's drive, which is the host's system drive. `no_write_waits_for_anchors_that_hang_fail_or_are_full` failed: full root file systems, which fill on all hosts alike, stop every disk. Answering without the anchor after a timeout would bring the variant back.
+That would trade a fault within the promises for three rollbacks, which are beyond them.
+
+| Durable write at depth 1, in ms | p50 | p99 | Writes in 5 s |
+|---|--:|--:|--:|
+| As shipped | 0.91, 0.72, 0.76 | 7.9, 6.5, 8.1 | 3,281, 4,277, 3,316 |
+| With the floor synced | 2.89, 3.80, 3.94 | 11.7, 12.5, 12.4 | 1,382, 1,199, 1,046 |
+
+Those are three alternate runs of `kelpie bench --mix write-flush --depth 1` on five nodes of `kelpie up`, with a debug build on three cores and one shared drive, at a load of about 70. The trial's floor passes between two threads, which a finished one needn't, so the least that it could cost is the second sync.
