@@ -141,6 +141,8 @@ Each has the problem, the options and their figures, what was chosen, and what w
 | [upgrades](upgrades.md) | one format in the epoch, a record of its layouts, and a stand-in for the next release |
 | [released-folders](released-folders.md) | keeping a release's bytes for every later one |
 | [backups](backups.md) | chains of increments, resuming, and pruning without a lock |
+| [one-disks-backups](one-disks-backups.md) | finding one disk's backups among many, and backing a snapshot up |
+| [encrypted-backups](encrypted-backups.md) | what is encrypted and what is signed, and keys that change |
 | [pruning on proof](pruning-on-proof.md) | why a prune trusts no listing, name or clock, and the seeded test of that |
 | [mirrors](mirrors.md) | a copy at a second site that is always whole |
 | [snapshot-diff](snapshot-diff.md) | changed ranges from the inodes and the holders' block maps |

@@ -101,3 +101,14 @@ A model that wrote none of bug 3521's first fix read `cd7453de`'s change to `lef
 | `a_writer_that_never_stopped_erases_no_restored_log_of_an_earlier_branch` | As strict. Its body moved into a function unchanged, with the same seed, hosts, waits and assertion, and it lost only `should_panic`. A copy in format 11 took its place as the expected failure. |
 | That copy, with the second fix | It lost only `should_panic`. Its writer is guarded twice before format 12, so a third test turns the keepers' rule off. The second fix's author wrote this row. |
 | The model `late_writers` | `ConfirmBeforeErasing` and `NameReplacedSeat` went with the message that they described. Two rules replace them, under the same properties, and the writer may now erase at any time. The same author wrote this row. |
+
+## Backups by disk, and encrypted ones
+
+These are the author's reasons, which nobody else has checked yet.
+
+| Change | Why it is as strict |
+|---|---|
+| `swarm`, `overlaps` and the cluster tests' `files_under` let an emptied store keep `by-name/_complete` beside `increments/mark` | It is a second empty marker for the whole store. Every entry of an increment must still be gone. Seeds and workloads are the same |
+| The crate's `restore` in tests goes by `authentic_plan` | That is what the command now calls, and it checks more |
+| `kelpie-formats` gives an optional JSON field of the backup format a line of its own | Format 11's record is untouched and must still be met. Any other change to those structs, and the loss of such a field, still fails |
+| `backups_of_format_1_restore_for_ever` also lists with `--disk` | It only adds |

@@ -7,6 +7,7 @@ TEST_PACKAGES=(
     qemu-utils qemu-system-x86 libnbd-bin fio e2fsprogs # real clients and guests
     iproute2 nftables util-linux mount                  # the audit's networks and drives
     btrfs-progs                                         # a file system that copies on writing
+    cryptsetup-bin                                      # LUKS under a guest's nodes
     libvirt0 libxml2-utils                              # libvirt's schema, for the documented XML
     libvirt-daemon libvirt-daemon-driver-qemu           # libvirtd, with no service or network
     libvirt-clients                                     # virsh

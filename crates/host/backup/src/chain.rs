@@ -9,7 +9,7 @@ use rangemap::RangeSet;
 
 use crate::Repository;
 use crate::error::{Error, Result};
-use crate::format::{BLOCK, File, Id, Increment, Index, Pack, Runs};
+use crate::format::{BLOCK, Backup, File, Id, Increment, Index, Pack, Runs};
 
 /// The blocks to take from each pack, by its increment and number. All others are zeros.
 pub type Plan = BTreeMap<(Id, usize), Runs>;
@@ -49,6 +49,13 @@ impl Wanted {
 }
 
 impl Repository {
+    /// With a key, all that the plan rests on is as that key's holder wrote it.
+    pub(crate) async fn authentic_plan(&self, backup: &Backup, links: &mut Links) -> Result<Plan> {
+        self.authenticate(backup)?;
+        let plan = self.plan(backup.id(), links).await?;
+        self.authenticate_chain(backup.id(), links).map(|()| plan)
+    }
+
     pub(crate) async fn plan(&self, newest: Id, links: &mut Links) -> Result<Plan> {
         let (mut plan, mut wanted) = (Plan::new(), Wanted::everything());
         let (mut next, mut child_depth) = (Some(newest), u64::MAX);
@@ -79,7 +86,7 @@ impl Repository {
     /// The bytes of each of `runs`.
     pub(crate) async fn read_blocks(&self, (id, number): (Id, usize), runs: &Runs) -> Result<Vec<Bytes>> {
         let file = File::Pack(id, number);
-        self.select(&file, &self.read(file.clone()).await?, runs)
+        self.select(&file, &self.read_pack(file.clone(), self.key.as_ref()).await?, runs)
     }
 
     pub(crate) fn select(&self, file: &File, pack: &Pack, runs: &Runs) -> Result<Vec<Bytes>> {

@@ -11,7 +11,7 @@ use crate::chain::{Plan, Wanted};
 use crate::error::{Error, Result};
 use crate::format::{File, Id, Increment, Index, Pack, Runs, count_blocks};
 use crate::survey::{State, Survey};
-use crate::{PACKS_AT_ONCE, Repository, SMALL_FILES_AT_ONCE, directory};
+use crate::{Key, PACKS_AT_ONCE, Repository, SMALL_FILES_AT_ONCE, directory};
 
 /// What can be freed. Each file has its size beside it.
 #[derive(Default)]
@@ -19,8 +19,19 @@ pub struct Garbage {
     files: Vec<(File, u64)>,
     /// Dead ones that nothing builds on.
     increments: BTreeSet<Id>,
-    /// Packs that are mostly unneeded, and the blocks to keep.
-    sparse_packs: Vec<(File, u64, Runs)>,
+    /// Theirs, and those that have outlived their records.
+    entries: BTreeMap<Id, BTreeSet<File>>,
+    sparse_packs: Vec<SparsePack>,
+    /// How many more of those are encrypted with a key that wasn't given.
+    pub locked_packs: usize,
+}
+
+/// A pack that is mostly unneeded.
+struct SparsePack {
+    file: File,
+    size: u64,
+    needed: Runs,
+    key: Option<Key>,
 }
 
 impl Garbage {
@@ -29,14 +40,17 @@ impl Garbage {
     }
 
     /// Adds what a dead increment's packs have beyond `plan`.
-    fn add_beyond(&mut self, mut plan: Plan, id: Id, index: &Index, survey: &Survey) {
+    fn add_beyond(&mut self, mut plan: Plan, id: Id, index: &Index, survey: &Survey, key: Option<&Key>) {
+        let key_id = survey.increments[&id].record.as_ref().and_then(Increment::key_id);
+        let key = key.filter(|it| Some(it.id()) == key_id);
         for (number, whole) in index.packs().iter().enumerate() {
             let file = File::Pack(id, number);
             let Some(&size) = survey.data.get(&file) else { continue };
             match plan.remove(&(id, number)) {
                 None => self.files.push((file, size)),
-                Some(runs) if is_worth_rewriting(&runs, whole) => self.sparse_packs.push((file, size, runs)),
-                Some(_) => {}
+                Some(needed) if !is_worth_rewriting(&needed, whole) => {}
+                Some(_) if key_id.is_some() && key.is_none() => self.locked_packs += 1,
+                Some(needed) => self.sparse_packs.push(SparsePack { file, size, needed, key: key.cloned() }),
             }
         }
     }
@@ -61,7 +75,7 @@ impl Repository {
                 Ok(index) => {
                     let plan = wanted.settle(id, increment, &index);
                     if !is_live {
-                        garbage.add_beyond(plan, id, &index, survey);
+                        garbage.add_beyond(plan, id, &index, survey, self.key.as_ref());
                     }
                 }
                 // It may be yet to be written. Either way, all its packs stay, and its parent is asked for everything.
@@ -77,6 +91,20 @@ impl Repository {
         garbage.increments = survey.increments.keys().copied().filter(is_unneeded).collect();
         let files = survey.data.iter().filter(|(file, _)| file.id().is_some_and(|id| is_unneeded(&id)));
         garbage.files.extend(files.map(|(file, &size)| (file.clone(), size)));
+        let is_left_over = |id: &Id| {
+            survey.increments[id].record.is_none() && survey.increments[id].state == State::Unfinished
+        };
+        let listed = survey
+            .entries
+            .iter()
+            .filter(|it| it.id().is_some_and(|id| is_unneeded(&id) || is_left_over(&id)));
+        let recorded = garbage
+            .increments
+            .iter()
+            .flat_map(|&id| survey.increments[&id].record.iter().flat_map(move |it| it.entries(id)));
+        for entry in listed.cloned().chain(recorded) {
+            garbage.entries.entry(entry.id().expect("it is an increment's")).or_default().insert(entry);
+        }
         Ok(garbage)
     }
 
@@ -84,20 +112,20 @@ impl Repository {
     pub(crate) async fn free(&self, garbage: &Garbage) -> Result<u64> {
         let deletions = stream::iter(&garbage.files).map(|(file, _)| self.delete(file));
         deletions.buffer_unordered(SMALL_FILES_AT_ONCE).try_collect::<()>().await?;
-        let dead = stream::iter(&garbage.increments).map(|&id| self.forget(id));
+        let gone = BTreeSet::from_iter(garbage.increments.iter().chain(garbage.entries.keys()));
+        let dead = stream::iter(gone).map(|&id| self.forget(id, garbage));
         dead.buffer_unordered(SMALL_FILES_AT_ONCE).try_collect::<()>().await?;
 
         let mut bytes_freed = garbage.files.iter().map(|(_, size)| size).sum();
-        let rewrites =
-            stream::iter(&garbage.sparse_packs).map(|(file, size, runs)| self.thin(file, *size, runs));
+        let rewrites = stream::iter(&garbage.sparse_packs).map(|pack| self.thin(pack));
         let tolerate = async |error| self.blame_file(error).await.map(|_| None);
         let rewrites = rewrites.map(|rewrite| rewrite.map_ok(Some).or_else(tolerate));
         let outcomes: Vec<_> = rewrites.buffered(PACKS_AT_ONCE).try_collect().await?;
-        for ((file, size, runs), outcome) in garbage.sparse_packs.iter().zip(outcomes) {
+        for (pack, outcome) in garbage.sparse_packs.iter().zip(outcomes) {
             bytes_freed += match outcome {
                 Some(freed) => freed,
                 // There may be room for one at a time, now that the others have shrunk.
-                None => self.thin(file, *size, runs).await?,
+                None => self.thin(pack).await?,
             };
         }
         Ok(bytes_freed)
@@ -141,9 +169,9 @@ impl Repository {
         Ok(has_files && self.is_named(id, name).await?)
     }
 
-    /// Replaces a pack, in one step, by one that has only `runs`. A damaged one is left as it is, for `verify` to name.
-    async fn thin(&self, file: &File, size: u64, runs: &Runs) -> Result<u64> {
-        let pack: Pack = match self.read(file.clone()).await {
+    /// Replaces a pack, in one step, by one that has only what is needed. A damaged one is left as it is, for `verify` to name.
+    async fn thin(&self, SparsePack { file, size, needed: runs, key }: &SparsePack) -> Result<u64> {
+        let pack = match self.read_pack(file.clone(), key.as_ref()).await {
             Err(error) if error.is_damage() => return Ok(0),
             pack => pack?,
         };
@@ -151,15 +179,24 @@ impl Repository {
             return Ok(0);
         };
         let thinned = Pack { runs: runs.clone(), data: parts.concat().into() };
-        Ok(size.saturating_sub(self.write(file.clone(), thinned).await?))
+        Ok(size.saturating_sub(self.write_pack(file.clone(), thinned, key.as_ref()).await?))
     }
 
-    async fn forget(&self, id: Id) -> Result {
-        self.in_directory(move |root| directory::clear_away(root, id)).await?;
-        // A listing may have left it out, and an index with no record would look like a damaged backup's.
-        self.delete(&File::Index(id)).await?;
-        self.delete(&File::Increment(id)).await?;
-        self.delete(&File::Tombstone(id)).await
+    async fn forget(&self, id: Id, garbage: &Garbage) -> Result {
+        let is_dead = garbage.increments.contains(&id);
+        if is_dead {
+            self.in_directory(move |root| directory::clear_away(root, id)).await?;
+            // A listing may have left it out, and an index with no record would look like a damaged backup's.
+            self.delete(&File::Index(id)).await?;
+            self.delete(&File::Increment(id)).await?;
+        }
+        for entry in garbage.entries.get(&id).into_iter().flatten() {
+            self.delete(entry).await?;
+            if let File::Entry(disk, _) = entry.clone() {
+                self.in_directory(move |root| directory::tidy(root, &disk)).await?;
+            }
+        }
+        if is_dead { self.delete(&File::Tombstone(id)).await } else { Ok(()) }
     }
 }
 

@@ -12,14 +12,13 @@ use bytes::Bytes;
 
 use crate::Repository;
 use crate::error::{Error, Result};
-use crate::format::{Backup, Contents, File, Id, Increment, Index};
-
-/// Leaves room in a name for an id.
-const NAME_STEM_MAX: usize = 100;
+use crate::format::{Backup, Contents, File, Id, Increment, Index, spare_name};
 
 impl Repository {
     pub(crate) async fn announce(&self, id: Id, increment: &Increment, index: &Index) -> Result {
-        self.write(File::Increment(id), increment.clone()).await?;
+        let signature = self.key.as_ref().map(|key| key.sign(&increment.signed_part(id, index)));
+        self.write(File::Increment(id), Increment { signature, ..increment.clone() }).await?;
+        self.enter(increment.entries(id)).await?;
         if let Some(parent) = increment.parent {
             let mut number = 0;
             while !self.claim(File::Child(parent, number), &id).await? {
@@ -62,7 +61,8 @@ impl Repository {
     pub(crate) async fn reinstate(&self, mut backup: Backup) -> Result {
         let mut outcome = self.name(&backup).await;
         if let Err(Error::NameTaken(name)) = outcome {
-            backup.manifest.name = format!("{name:.NAME_STEM_MAX$}-{}", backup.id());
+            backup.manifest.name = spare_name(&name, backup.id());
+            backup.first_name = Some(name);
             outcome = self.name(&backup).await;
         }
         match outcome {

@@ -1,11 +1,14 @@
 //! Making a backup.
 //!
-//! Each increment is a copy of a snapshot that has the increment's id in its name. The newest stays on the disk, as the
-//! next backup's base. So the base is found on the disk itself, and never by a disk's name or a counter. If a salvage, a
-//! restore or an operator has taken that snapshot away, or the name is now another disk's, there is no base, and
-//! everything is sent.
+//! Each increment is a copy of a snapshot: one that the operator names, or else one that is taken for it, with the
+//! increment's id in its name. The newest of those stays on the disk. The next backup builds on the newest earlier
+//! snapshot that has a copy. So the base is found on the disk itself, and never by a disk's name or a counter. If a
+//! salvage, a restore or an operator has taken those snapshots away, or the name is now another disk's, there is no
+//! base, and everything is sent.
 
 use std::cell::Cell;
+use std::cmp::Reverse;
+use std::collections::BTreeMap;
 use std::fmt::Display;
 use std::time::UNIX_EPOCH;
 
@@ -17,15 +20,18 @@ use serde::Serialize;
 use crate::disks::{Disk, PackReader, Snapshots};
 use crate::error::{Error, Result};
 use crate::format::{
-    BLOCK, Backup, BackupOrigin, File, Id, Increment, Index, Lengths, Manifest, Runs, Settings, count_blocks,
+    BLOCK, Backup, BackupOrigin, DiskKey, File, Id, Increment, Index, Lengths, Manifest, Runs, Settings,
+    Source, count_blocks,
 };
 use crate::inspection::Inspection;
-use crate::{PACKS_AT_ONCE, Progress, Repository, digest, directory};
+use crate::{PACKS_AT_ONCE, Progress, Repository, SMALL_FILES_AT_ONCE, digest, directory};
 
 #[derive(Serialize)]
 pub struct Created {
     #[serde(flatten)]
     pub manifest: Manifest,
+    /// Null if it isn't encrypted.
+    pub key_id: Option<String>,
     /// From the cluster.
     pub bytes_read: u64,
     /// To the repository, all files counted.
@@ -38,6 +44,8 @@ pub struct Created {
 pub struct Creation<'a> {
     repository: &'a Repository,
     disk: &'a str,
+    /// What to back up, in place of the disk as it is now.
+    pub snapshot: Option<&'a str>,
     progress: Progress<'a>,
     bytes_read: Cell<u64>,
     has_snapshot: Cell<bool>,
@@ -48,6 +56,7 @@ pub struct Creation<'a> {
 }
 
 /// An earlier run's snapshot, and the increment that is a copy of it.
+#[derive(Clone)]
 struct Earlier {
     id: Id,
     snapshot: SnapshotInfo,
@@ -58,6 +67,7 @@ impl<'a> Creation<'a> {
         Self {
             repository,
             disk,
+            snapshot: None,
             progress,
             bytes_read: Cell::new(0),
             has_snapshot: Cell::new(false),
@@ -71,9 +81,11 @@ impl<'a> Creation<'a> {
         self.has_snapshot.get() || self.repository.bytes_sent.get() > 0
     }
 
-    /// The backup is always of the disk as it is during this call. An interrupted one is finished first, and built on.
+    /// Without a snapshot, the backup is of the disk as it is during this call. An interrupted one is finished first, and
+    /// built on.
     pub async fn run(&self, client: &Client, name: &str, is_full: bool) -> Result<Created> {
         check_name(name)?;
+        self.snapshot.map(check_name).transpose()?;
         let (disk, _) = Disk::find(client, self.disk, &self.has_snapshot).await?;
         Box::pin(self.back_up(&disk, name, is_full)).await
     }
@@ -83,23 +95,50 @@ impl<'a> Creation<'a> {
         if repository.exists(File::Manifest(name.into())).await? {
             return Err(Error::NameTaken(name.into()));
         }
-        let (earlier, mut notes) = (self.earlier_snapshots(disk).await?, Vec::new());
-        let copied = self.copied(&earlier).await?;
-        if let Some(used) = earlier.first()
-            && !repository.exists(File::Marker).await?
-            && repository.recorded().await?.is_empty()
-        {
-            let snapshot = format!("{}@{}", self.disk, used.snapshot.name);
-            return Err(Error::StoreLooksNew { url: repository.location.url.clone(), snapshot });
+        // In this order, so that a record's snapshot is missing from the list only if it has been deleted.
+        let records = repository.records_of(&DiskKey::Id(disk.identity())).await?;
+        let (snapshots, mut notes) = (disk.snapshots().await?, Vec::new());
+        // A backup counts as later than its base, so it never builds on a later snapshot.
+        let until_given = match self.snapshot {
+            Some(name) => {
+                &snapshots
+                    [..=snapshots.iter().position(|it| it.name == name).ok_or(Refusal::NoSuchSnapshot)?]
+            }
+            None => &snapshots[..],
+        };
+        let given = self.snapshot.and(until_given.last());
+        let earlier = Vec::from_iter(snapshots.iter().rev().filter_map(|it| self.as_own(it)));
+        let copied = self.copied(until_given, &records).await?;
+        if !is_full {
+            self.check_key(&copied, &records)?;
         }
-        repository.mark().await?;
+        if repository.looks_new().await? {
+            if let Some(used) = earlier.first() {
+                let snapshot = format!("{}@{}", self.disk, used.snapshot.name);
+                return Err(Error::StoreLooksNew { url: repository.location.url.clone(), snapshot });
+            }
+            repository.begin().await?;
+        } else {
+            repository.mark().await?;
+        }
         let _mounted = repository.location.directory.as_deref().map(directory::keep_mounted).transpose()?;
         let base = Box::pin(self.find_base(disk, &copied, is_full, &mut notes)).await?;
+        if given.is_some() && copied.is_empty() && !records.is_empty() && !is_full {
+            notes.push(
+                "This is a full backup, because no earlier snapshot that was backed up there is left. Keep each until \
+                 the next has been backed up"
+                    .into(),
+            );
+        }
 
         let id = Id::random();
         let snapshot = format!("{}{id}", self.snapshot_prefix());
         let begin = async {
-            let (details, taken) = disk.take_snapshot(&snapshot).await?;
+            let (details, taken) = match given {
+                // The diff makes sure that it outlasted these details, and so is part of that history.
+                Some(given) => (disk.details().await?, given.clone()),
+                None => disk.take_snapshot(&snapshot).await?,
+            };
             let (base, diff) = match disk.diff(base.map(|(it, _)| &it.snapshot), &taken).await {
                 Err(error) if base.is_some() && error.is_refusal(&Refusal::NoRoomForSnapshot) => {
                     notes.push("This is a full backup, because the cluster's drives are too full to compare snapshots".into());
@@ -113,7 +152,13 @@ impl<'a> Creation<'a> {
                 depth: base.map_or(1, |(_, record)| record.depth + 1),
                 size: taken.size,
                 backup: name.into(),
-                snapshot_id: taken.content_id.clone(),
+                source: Some(Source {
+                    disk: details.name.clone(),
+                    disk_id: disk.identity(),
+                    snapshot: taken.name.clone(),
+                    content_id: taken.content_id.clone(),
+                }),
+                ..Increment::default()
             };
             repository.announce(id, &increment, &index).await.map(|()| (details, taken, index))
         };
@@ -144,9 +189,14 @@ impl<'a> Creation<'a> {
             .history_id
             .zip(taken.position)
             .map(|(history_id, position)| BackupOrigin { history_id, position });
-        let backup = Backup { manifest, origin, follows: Some(copied.iter().map(|(it, _)| it.id).collect()) };
+        let follows = Some(copied.iter().map(|(it, _)| it.id).collect());
+        let mut backup = Backup { manifest, origin, follows, signature: None, first_name: None };
+        backup.signature = repository.key.as_ref().map(|key| key.sign(&backup.signed_part()));
         repository.commit(&backup).await?;
-        for old in &earlier {
+        if let Err(error) = Box::pin(self.abandon_outdated(&records, &snapshots, given)).await {
+            notes.push(format!("What an interrupted backup sent is left for the next to give up: {error}"));
+        }
+        for old in earlier.iter().filter(|_| given.is_none()) {
             if let Err(error) = self.release(disk, old).await {
                 notes.push(format!(
                     "{}@{} is left for the next backup to delete: {error}",
@@ -155,6 +205,7 @@ impl<'a> Creation<'a> {
             }
         }
         Ok(Created {
+            key_id: backup.key_id().map(String::from),
             manifest: backup.manifest,
             bytes_read: self.bytes_read.get(),
             bytes_sent: repository.bytes_sent.get(),
@@ -182,44 +233,83 @@ impl<'a> Creation<'a> {
         format!("backup-{}-", digest(&place, 8))
     }
 
-    /// Newest first.
-    async fn earlier_snapshots(&self, disk: &impl Snapshots) -> Result<Vec<Earlier>> {
-        let prefix = self.snapshot_prefix();
-        let with_id =
-            |it: SnapshotInfo| Some(Earlier { id: Id::parse(it.name.strip_prefix(&prefix)?)?, snapshot: it });
-        Ok(disk.snapshots().await?.into_iter().rev().filter_map(with_id).collect())
+    /// If an earlier run took the snapshot.
+    fn as_own(&self, snapshot: &SnapshotInfo) -> Option<Earlier> {
+        let id = Id::parse(snapshot.name.strip_prefix(&self.snapshot_prefix())?)?;
+        Some(Earlier { id, snapshot: snapshot.clone() })
     }
 
-    /// Those that are the very snapshots which the repository's records speak of, each with its record.
-    async fn copied<'e>(&self, earlier: &'e [Earlier]) -> Result<Vec<(&'e Earlier, Increment)>> {
+    /// The increments that are copies of these very snapshots, newest first, each with its record.
+    async fn copied(
+        &self,
+        snapshots: &[SnapshotInfo],
+        records: &BTreeMap<Id, Increment>,
+    ) -> Result<Vec<(Earlier, Increment)>> {
         let mut copied = Vec::new();
-        for it in earlier {
-            match self.repository.read::<Increment>(File::Increment(it.id)).await {
-                Ok(record) if record.snapshot_id == it.snapshot.content_id => copied.push((it, record)),
-                Err(error) if !error.is_damage() => return Err(error),
-                _ => {}
+        for snapshot in snapshots.iter().rev() {
+            let listed = records.iter().filter(|(_, record)| record.is_copy_of(snapshot));
+            let mut copies = Vec::from_iter(listed.map(|(&id, record)| (id, record.clone())));
+            // It has no entry if an earlier release made it.
+            if let Some(Earlier { id, .. }) = self.as_own(snapshot).filter(|it| !records.contains_key(&it.id))
+            {
+                match self.repository.read::<Increment>(File::Increment(id)).await {
+                    Ok(record) if record.is_copy_of(snapshot) => copies.push((id, record)),
+                    Err(error) if !error.is_damage() => return Err(error),
+                    _ => {}
+                }
             }
+            // After a change of key, a snapshot may have a copy with each. A plain one then counts as the older.
+            let key_id = self.repository.key_id();
+            copies.sort_by_key(|(_, it)| (it.key_id().is_none(), it.key_id() != key_id, Reverse(it.depth)));
+            copied.extend(
+                copies.into_iter().map(|(id, record)| (Earlier { id, snapshot: snapshot.clone() }, record)),
+            );
         }
         Ok(copied)
     }
 
+    /// A forgotten `--key-file` must not send a disk in the clear, nor a wrong one lock it up with an unintended key.
+    fn check_key(&self, copied: &[(Earlier, Increment)], records: &BTreeMap<Id, Increment>) -> Result {
+        let given = self.repository.key_id();
+        let used: Vec<_> = match copied.first() {
+            Some((_, newest)) => newest.key_id().into_iter().collect(),
+            None => records.values().filter_map(Increment::key_id).collect(),
+        };
+        match used.first().filter(|_| given.is_none_or(|id| !used.contains(&id))) {
+            Some(&needed) => {
+                Err(Error::ChainHasOtherKey { needed: needed.into(), given: given.map(String::from) })
+            }
+            None => Ok(()),
+        }
+    }
+
     /// The newest of `copied` whose ancestors are all whole. What it lacks itself is sent now.
-    async fn find_base<'c, 'e>(
+    async fn find_base<'c>(
         &self,
         disk: &impl Snapshots,
-        copied: &'c [(&'e Earlier, Increment)],
+        copied: &'c [(Earlier, Increment)],
         is_full: bool,
         notes: &mut Vec<String>,
-    ) -> Result<Option<&'c (&'e Earlier, Increment)>> {
+    ) -> Result<Option<&'c (Earlier, Increment)>> {
         let mut pass_over =
             |why: &dyn Display| notes.push(format!("An earlier backup was not built on, because {why}"));
         for base in copied {
-            let &Earlier { id, ref snapshot } = base.0;
+            let Earlier { id, ref snapshot } = base.0;
             if !self.repository.is_unpruned(id).await? || (is_full && !self.is_part_of_no_backup(id).await?) {
                 continue;
             }
+            if base.1.key_id() != self.repository.key_id() {
+                pass_over(
+                    &base
+                        .1
+                        .key_id()
+                        .map_or("it is not encrypted".into(), |id| format!("it has the key {id}")),
+                );
+                // A chain that was left for another key is never taken up again.
+                break;
+            }
             let mut inspection = Inspection::new(self.repository);
-            let plan = match inspection.plan(id).await {
+            let plan = match inspection.authentic_plan(id).await {
                 Err(error) if error.is_damage() => {
                     pass_over(&error);
                     continue;
@@ -242,8 +332,11 @@ impl<'a> Creation<'a> {
                     disk.details().await?;
                     pass_over(&format_args!("its snapshot can't be read: {error}"));
                     // Failing nightly must not pile up snapshots.
-                    if self.record_if_unnamed(id).await?.is_some() {
-                        self.release(disk, base.0).await?;
+                    if self.snapshot.is_none()
+                        && self.as_own(snapshot).is_some_and(|it| it.id == id)
+                        && self.record_if_unnamed(id).await?.is_some()
+                    {
+                        self.release(disk, &base.0).await?;
                     }
                 }
                 sent => return sent.map(|()| Some(base)),
@@ -297,7 +390,11 @@ impl<'a> Creation<'a> {
                 let padding =
                     pack.runs.last().map_or(0, |run| (run.end * BLOCK).saturating_sub(snapshot.size));
                 self.bytes_read.update(|read| read + size - padding);
-                self.repository.write(File::Pack(id, number), pack).await.map(|length| (number, length, size))
+                let key = self.repository.key.as_ref();
+                self.repository
+                    .write_pack(File::Pack(id, number), pack, key)
+                    .await
+                    .map(|length| (number, length, size))
             };
             let mut sends = stream::iter(packs).map(send).buffer_unordered(PACKS_AT_ONCE);
             (self.progress)(done, total);
@@ -310,6 +407,28 @@ impl<'a> Creation<'a> {
         };
         Box::pin(disk.read(snapshot, send_all)).await?;
         self.repository.write(File::Lengths(id), lengths).await.map(drop)
+    }
+
+    /// Gives up the interrupted backups that no run will come back to: those of `given`, and of deleted snapshots.
+    async fn abandon_outdated(
+        &self,
+        records: &BTreeMap<Id, Increment>,
+        snapshots: &[SnapshotInfo],
+        given: Option<&SnapshotInfo>,
+    ) -> Result {
+        let is_outdated = |record: &Increment| {
+            given.is_some_and(|it| record.is_copy_of(it)) || !snapshots.iter().any(|it| record.is_copy_of(it))
+        };
+        let abandon = async |(&id, _): (&Id, &Increment)| {
+            if !self.repository.exists(File::Outcome(id)).await?
+                && self.record_if_unnamed(id).await?.is_some()
+            {
+                self.repository.abandon(id).await?;
+            }
+            Ok(())
+        };
+        let outdated = stream::iter(records.iter().filter(|(_, record)| is_outdated(record)));
+        outdated.map(abandon).buffer_unordered(SMALL_FILES_AT_ONCE).try_collect().await
     }
 
     /// Deletes an earlier run's snapshot. If that run made no backup, its increment now counts only as a parent.

@@ -7,14 +7,14 @@ use std::os::unix::fs::{DirBuilderExt, PermissionsExt};
 use std::path::Path;
 
 use crate::error::{Error, Result};
-use crate::format::{DATA, File, INCREMENTS, Id, MANIFESTS, TOMBSTONES};
+use crate::format::{BY_ID, BY_NAME, DATA, DiskKey, File, INCREMENTS, Id, MANIFESTS, TOMBSTONES};
 
 const OTHER_USERS: u32 = 0o007;
 
 /// Makes the folders, for their owner alone: backups hold all of their guests' data, and the directory itself may be a
 /// mount point that anybody can enter. A prune then needs no room for a new folder, either.
 pub fn prepare(root: &Path) -> Result {
-    for folder in [MANIFESTS, INCREMENTS, DATA, TOMBSTONES].map(|it| root.join(it)) {
+    for folder in [MANIFESTS, INCREMENTS, DATA, TOMBSTONES, BY_NAME, BY_ID].map(|it| root.join(it)) {
         DirBuilder::new().recursive(true).mode(0o700).create(&folder).map_err(failed(&folder))?;
         let mode = folder.metadata().map_err(failed(&folder))?.permissions().mode();
         if mode & OTHER_USERS != 0 {
@@ -44,7 +44,7 @@ pub fn list(root: &Path, folder: &str) -> Result<BTreeMap<File, u64>> {
             let place = root.join(path);
             let found = if_there(place.metadata()).map_err(failed(&place))?;
             files.extend(found.filter(|it| it.is_file()).map(|it| (file, it.len())));
-        } else if folder == DATA && Id::parse(&name).is_some() {
+        } else if (folder == DATA && Id::parse(&name).is_some()) || DiskKey::parse(&path).is_some() {
             files.extend(list(root, &path)?);
         }
     }
@@ -54,6 +54,12 @@ pub fn list(root: &Path, folder: &str) -> Result<BTreeMap<File, u64>> {
 /// A killed command leaves half-written files there, which aren't listed. They only cost space.
 pub fn clear_away(root: &Path, id: Id) -> Result {
     let _ = fs::remove_dir_all(root.join(DATA).join(id.to_string()));
+    Ok(())
+}
+
+/// Removes a disk's folder of entries, if it is empty. A write makes it again.
+pub fn tidy(root: &Path, disk: &DiskKey) -> Result {
+    let _ = fs::remove_dir(root.join(disk.to_string()));
     Ok(())
 }
 

@@ -20,6 +20,8 @@ const ATTEMPTS_MAX: usize = 16;
 
 /// A disk, as far as its snapshots go. The seeded test has one in memory.
 pub trait Snapshots {
+    /// Its cluster's id and its own.
+    fn identity(&self) -> String;
     async fn details(&self) -> Result<DiskDetails>;
     /// Oldest first.
     async fn snapshots(&self) -> Result<Vec<SnapshotInfo>>;
@@ -75,6 +77,11 @@ pub trait Snapshots {
 
 pub trait PackReader {
     async fn read_pack(&self, runs: Runs, disk_size: u64) -> Result<Pack>;
+}
+
+/// It is a valid name. Nodes of release 0.2.0 don't give their cluster's id.
+pub fn identity_of(cluster_id: Option<&str>, disk_id: u64) -> String {
+    format!("{}-{disk_id}", cluster_id.unwrap_or("0"))
 }
 
 fn expect_same<T: PartialEq>(found: T, expected: T) -> Result {
@@ -194,6 +201,10 @@ async fn noting_change(
 
 impl Snapshots for Disk<'_> {
     type Reader = Transfer;
+
+    fn identity(&self) -> String {
+        identity_of(self.cluster_id.as_deref(), self.id)
+    }
 
     async fn details(&self) -> Result<DiskDetails> {
         let details = self.client.disk(&self.name).await?;

@@ -22,6 +22,18 @@ pub enum Error {
     NoSuchBackup(String),
     #[error("there is a backup {0} already; choose another name")]
     NameTaken(String),
+    #[error("{backup} is encrypted with the key {needed}, {}", advise_on_key(given.as_deref()))]
+    NeedsKey { backup: String, needed: String, given: Option<String> },
+    #[error(
+        "{0} is not encrypted, so the key can't vouch for it. If you made it without a key, leave out --key-file"
+    )]
+    NotEncrypted(String),
+    #[error(
+        "this disk's backups there are encrypted with the key {needed}, {}. To {} from now on, add --full once",
+        advise_on_key(given.as_deref()),
+        if given.is_some() { "use this one" } else { "do without encryption" }
+    )]
+    ChainHasOtherKey { needed: String, given: Option<String> },
     #[error("{file} is missing")]
     Missing { file: String },
     #[error("{file} is damaged: {why}")]
@@ -60,6 +72,12 @@ pub enum Error {
     Cluster(#[from] ClientError),
 }
 
+fn advise_on_key(given: Option<&str>) -> String {
+    given.map_or("so give its --key-file".into(), |id| {
+        format!("and the key file has {id}; give the other file")
+    })
+}
+
 /// The HTTP client has the same words for a closed port as for a certificate that isn't trusted.
 fn with_root_cause(error: &object_store::Error) -> String {
     let causes = std::iter::successors(std::error::Error::source(error), |cause| cause.source());
@@ -74,6 +92,11 @@ impl Error {
     /// Whether stored files are at fault, so that trying again won't help.
     pub fn is_damage(&self) -> bool {
         matches!(self, Self::Missing { .. } | Self::Damaged { .. } | Self::UnknownFormat { .. })
+    }
+
+    /// Whether the backup may well be whole, and it is the key that is wrong or missing.
+    pub fn is_about_key(&self) -> bool {
+        matches!(self, Self::NeedsKey { .. } | Self::NotEncrypted(_))
     }
 
     pub(crate) fn is_refusal(&self, refusal: &Refusal) -> bool {

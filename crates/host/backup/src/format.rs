@@ -1,4 +1,4 @@
-//! Backup format 1. This is stored data: a change to any layout here needs a new version, and the old must still be read.
+//! Backup formats 1 and 2, which is 1 with encryption. This is stored data: a change to any layout here needs a new version, and the old must still be read.
 //! Only files and JSON fields that a restore can do without may be added, since earlier releases pass over those.
 //!
 //! So it stores no type of another crate, which could change unnoticed.
@@ -9,13 +9,20 @@ use std::ops::Range;
 
 use bytes::Bytes;
 use kelpie_node_api::{
-    ChangedRange, DISK_SIZE_MAX, DiskDetails, Limits, OutagePolicy, check_name, check_size,
+    ChangedRange, DELETED_LABEL, DISK_SIZE_MAX, DiskDetails, Limits, OutagePolicy, SnapshotInfo, check_name,
+    check_size,
 };
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
+use crate::Key;
+
 const MAGIC: &[u8; 7] = b"KELPBAK";
 const VERSION: u8 = 1;
+/// Of an encrypted backup's packs and manifest, so that earlier releases neither restore nor rewrite those.
+const VERSION_ENCRYPTED: u8 = 2;
+/// Leaves room in a name for an id.
+const NAME_STEM_MAX: usize = 100;
 const HEADER_SIZE: usize = MAGIC.len() + 1 + blake3::OUT_LEN;
 const COMPRESSION_LEVEL: i32 = 3;
 pub const BLOCK: u64 = 4096;
@@ -78,6 +85,38 @@ pub const DATA: &str = "data";
 pub const TOMBSTONES: &str = "pruned";
 /// It sorts after every id.
 const MARKER: &str = "mark";
+pub const BY_NAME: &str = "by-name";
+pub const BY_ID: &str = "by-id";
+/// No disk can have this name.
+const ALL_ENTERED: &str = "_complete";
+
+/// What a disk's increments are entered under. It displays as its folder.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum DiskKey {
+    /// The one that it had at the backup.
+    Name(String),
+    /// Its cluster's id and its own.
+    Id(String),
+}
+
+impl DiskKey {
+    pub fn parse(folder: &str) -> Option<Self> {
+        match folder.split_once('/').filter(|(_, key)| check_name(key).is_ok())? {
+            (BY_NAME, name) => Some(Self::Name(name.into())),
+            (BY_ID, id) => Some(Self::Id(id.into())),
+            _ => None,
+        }
+    }
+}
+
+impl fmt::Display for DiskKey {
+    fn fmt(&self, out: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Self::Name(name) => write!(out, "{BY_NAME}/{name}"),
+            Self::Id(id) => write!(out, "{BY_ID}/{id}"),
+        }
+    }
+}
 
 /// Each file of a repository. It displays as its path.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -95,6 +134,10 @@ pub enum File {
     Outcome(Id),
     /// Empty, and never deleted. A store without it may be a bare mount point, and a listing without it is cut short.
     Marker,
+    /// Empty. The increment is of this disk.
+    Entry(DiskKey, Id),
+    /// Empty. Without it, the store may have many backups of earlier releases, which wrote no entries.
+    AllEntered,
 }
 
 impl File {
@@ -112,6 +155,8 @@ impl File {
             }
             [DATA, id, number] => Self::Pack(Id::parse(id)?, number.parse().ok()?),
             [TOMBSTONES, id] => Self::Tombstone(Id::parse(id)?),
+            [BY_NAME, ALL_ENTERED] => Self::AllEntered,
+            [_, _, id] => Self::Entry(DiskKey::parse(path.rsplit_once('/')?.0)?, Id::parse(id)?),
             _ => return None,
         };
         (file.to_string() == path).then_some(file)
@@ -119,19 +164,52 @@ impl File {
 
     pub fn id(&self) -> Option<Id> {
         match *self {
-            Self::Manifest(_) | Self::Marker => None,
-            Self::Child(id, _) | Self::Lengths(id) | Self::Outcome(id) => Some(id),
+            Self::Manifest(_) | Self::Marker | Self::AllEntered => None,
+            Self::Child(id, _) | Self::Entry(_, id) | Self::Lengths(id) | Self::Outcome(id) => Some(id),
             Self::Increment(id) | Self::Index(id) | Self::Pack(id, _) | Self::Tombstone(id) => Some(id),
         }
     }
 
     pub fn seal(&self, contents: &impl Contents) -> Bytes {
-        let body = zstd::bulk::compress(&contents.encode(), COMPRESSION_LEVEL).expect("zstd takes any bytes");
-        [&MAGIC[..], &[VERSION], self.checksum(VERSION, &body).as_bytes(), &body].concat().into()
+        self.wrap(contents.version(), &compress(contents))
     }
 
     pub fn unseal<T: Contents>(&self, bytes: &[u8]) -> Result<T, Flaw> {
-        let damaged = |why: &str| Flaw::Damaged(why.into());
+        decompress(self.unwrap(bytes)?.1)
+    }
+
+    pub fn seal_pack(&self, pack: &Pack, key: Option<&Key>) -> Bytes {
+        key.map_or_else(
+            || self.seal(pack),
+            |key| self.wrap(VERSION_ENCRYPTED, &key.encrypt(self, compress(pack))),
+        )
+    }
+
+    /// A plain pack never passes for an encrypted one.
+    pub fn unseal_pack(&self, bytes: &[u8], key: Option<&Key>) -> Result<Pack, Flaw> {
+        match (self.unwrap(bytes)?, key) {
+            ((VERSION, body), None) => decompress(body),
+            ((VERSION_ENCRYPTED, body), Some(key)) if let Some(body) = key.decrypt(self, body) => {
+                decompress(&body)
+            }
+            (_, Some(_)) => Err(damaged("it is not as the backup's key encrypted it")),
+            (_, None) => Err(damaged("it is encrypted, and its backup is not")),
+        }
+    }
+
+    /// As far as can be told with no key.
+    pub fn check_pack(&self, bytes: &[u8]) -> Result<(), Flaw> {
+        match self.unwrap(bytes)? {
+            (VERSION, body) => decompress::<Pack>(body).map(drop),
+            _ => Ok(()),
+        }
+    }
+
+    fn wrap(&self, version: u8, body: &[u8]) -> Bytes {
+        [&MAGIC[..], &[version], self.checksum(version, body).as_bytes(), body].concat().into()
+    }
+
+    fn unwrap<'a>(&self, bytes: &'a [u8]) -> Result<(u8, &'a [u8]), Flaw> {
         let (header, body) = bytes.split_at_checked(HEADER_SIZE).ok_or_else(|| damaged("it is too short"))?;
         let Some((&version, checksum)) = header.strip_prefix(MAGIC).and_then(<[u8]>::split_first) else {
             return Err(damaged("it does not begin as a backup's file does"));
@@ -139,11 +217,11 @@ impl File {
         if self.checksum(version, body) != *checksum {
             return Err(damaged("its checksum is wrong"));
         }
-        if version != VERSION {
-            return Err(Flaw::Version(version));
+        if matches!(version, VERSION | VERSION_ENCRYPTED) {
+            Ok((version, body))
+        } else {
+            Err(Flaw::Version(version))
         }
-        let plain = zstd::stream::decode_all(body).map_err(|error| Flaw::Damaged(error.to_string()))?;
-        T::decode(plain.into()).ok_or_else(|| damaged("its contents are impossible"))
     }
 
     /// It covers the path, so that no file can pass for another.
@@ -168,6 +246,8 @@ impl fmt::Display for File {
             Self::Lengths(id) => write!(out, "{DATA}/{id}/lengths"),
             Self::Outcome(id) => write!(out, "{DATA}/{id}/outcome"),
             Self::Marker => write!(out, "{INCREMENTS}/{MARKER}"),
+            Self::Entry(disk, id) => write!(out, "{disk}/{id}"),
+            Self::AllEntered => write!(out, "{BY_NAME}/{ALL_ENTERED}"),
         }
     }
 }
@@ -178,13 +258,30 @@ pub enum Flaw {
     Version(u8),
 }
 
+fn damaged(why: &str) -> Flaw {
+    Flaw::Damaged(why.into())
+}
+
+fn compress(contents: &impl Contents) -> Vec<u8> {
+    zstd::bulk::compress(&contents.encode(), COMPRESSION_LEVEL).expect("zstd takes any bytes")
+}
+
+fn decompress<T: Contents>(body: &[u8]) -> Result<T, Flaw> {
+    let plain = zstd::stream::decode_all(body).map_err(|error| Flaw::Damaged(error.to_string()))?;
+    T::decode(plain.into()).ok_or_else(|| damaged("its contents are impossible"))
+}
+
 /// What a file holds, before it is compressed.
 pub trait Contents: Sized + Send + 'static {
     fn encode(&self) -> Vec<u8>;
     fn decode(bytes: Bytes) -> Option<Self>;
+
+    fn version(&self) -> u8 {
+        VERSION
+    }
 }
 
-/// All that a manifest's file holds. Release 0.2.0 wrote only the first field.
+/// All that a manifest's file holds. Release 0.2.0 wrote only the first field, and 0.3.0 three.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Backup {
     #[serde(flatten)]
@@ -193,9 +290,42 @@ pub struct Backup {
     pub(crate) origin: Option<BackupOrigin>,
     /// The increments whose snapshots were on the disk before this one's. Set exactly if it gets a [`File::Outcome`].
     pub(crate) follows: Option<Vec<Id>>,
+    /// Set if it is encrypted.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub(crate) signature: Option<Signature>,
+    /// The name that it was made with, if a prune has had to give it its spare one.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub(crate) first_name: Option<String>,
+}
+
+/// Says that a key's holder wrote something.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Signature {
+    pub key_id: String,
+    pub tag: String,
+}
+
+/// What a backup is called if its manifest has to be put back, and another has taken its name.
+pub fn spare_name(name: &str, id: Id) -> String {
+    format!("{name:.NAME_STEM_MAX$}-{id}")
 }
 
 impl Backup {
+    /// Unset if it isn't encrypted.
+    pub fn key_id(&self) -> Option<&str> {
+        self.signature.as_ref().map(|it| &*it.key_id)
+    }
+
+    pub(crate) fn has_own_name(&self) -> bool {
+        self.first_name.as_ref().is_none_or(|first| spare_name(first, self.id()) == self.name())
+    }
+
+    /// All that a restore goes by. It has the first name, since a prune gives the spare one without the key.
+    pub(crate) fn signed_part(&self) -> Vec<u8> {
+        let name = self.first_name.as_ref().unwrap_or(&self.manifest.name).clone();
+        to_json(&(MANIFESTS, Manifest { name, ..self.manifest.clone() }))
+    }
+
     pub fn name(&self) -> &str {
         &self.manifest.name
     }
@@ -242,7 +372,10 @@ impl Settings {
     pub(crate) fn of(disk: &DiskDetails) -> Self {
         let Limits { iops, bytes_per_second, burst_seconds } = disk.limits;
         let waits_in_outage = disk.outage == OutagePolicy::Wait;
-        Self { iops, bytes_per_second, burst_seconds, waits_in_outage, labels: disk.labels.clone() }
+        let mut labels = disk.labels.clone();
+        // A restore couldn't set it.
+        labels.remove(DELETED_LABEL);
+        Self { iops, bytes_per_second, burst_seconds, waits_in_outage, labels }
     }
 
     pub(crate) fn limits(&self) -> Limits {
@@ -251,7 +384,7 @@ impl Settings {
 }
 
 /// An increment's record. It is written first, which keeps a prune from freeing what the increment builds on.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Increment {
     pub parent: Option<Id>,
     /// One more than its parent's, or one.
@@ -259,8 +392,49 @@ pub struct Increment {
     pub size: u64,
     /// The name that it was to be given.
     pub backup: String,
-    /// The `content_id` of the snapshot that it is a copy of.
+    /// The `content_id` of the snapshot that it is a copy of. It is empty if there is a `source`, which keeps earlier
+    /// releases from building on it. So all its children are sure to have a [`File::Child`] and entries.
     pub snapshot_id: String,
+    /// Unset before release 0.4.0.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub source: Option<Source>,
+    /// Set if it is encrypted.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub signature: Option<Signature>,
+}
+
+/// The snapshot that an increment is a copy of.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Source {
+    pub disk: String,
+    /// With its cluster's.
+    pub disk_id: String,
+    pub snapshot: String,
+    pub content_id: String,
+}
+
+impl Increment {
+    /// It must be known to be of the same disk, by its id or by an id in the snapshot's name.
+    pub fn is_copy_of(&self, snapshot: &SnapshotInfo) -> bool {
+        match &self.source {
+            Some(it) => (&it.snapshot, &it.content_id) == (&snapshot.name, &snapshot.content_id),
+            None => self.snapshot_id == snapshot.content_id,
+        }
+    }
+
+    pub fn key_id(&self) -> Option<&str> {
+        self.signature.as_ref().map(|it| &*it.key_id)
+    }
+
+    pub fn entries(&self, id: Id) -> impl Iterator<Item = File> {
+        let keys = |it: &Source| [DiskKey::Name(it.disk.clone()), DiskKey::Id(it.disk_id.clone())];
+        self.source.iter().flat_map(keys).map(move |disk| File::Entry(disk, id))
+    }
+
+    pub fn signed_part(&self, id: Id, index: &Index) -> Vec<u8> {
+        [to_json(&(INCREMENTS, id, self.parent, self.depth, self.size, &self.source)), index.encode()]
+            .concat()
+    }
 }
 
 /// The blocks in which an increment differs from its parent.
@@ -351,7 +525,12 @@ impl Contents for Backup {
     }
 
     fn decode(bytes: Bytes) -> Option<Self> {
-        from_json(&bytes).filter(|it: &Self| check_size(it.manifest.size).is_ok())
+        from_json(&bytes)
+            .filter(|it: &Self| check_size(it.manifest.size).is_ok() && check_name(&it.manifest.disk).is_ok())
+    }
+
+    fn version(&self) -> u8 {
+        if self.signature.is_some() { VERSION_ENCRYPTED } else { VERSION }
     }
 }
 
@@ -361,7 +540,10 @@ impl Contents for Increment {
     }
 
     fn decode(bytes: Bytes) -> Option<Self> {
-        from_json(&bytes).filter(|it: &Self| check_size(it.size).is_ok())
+        // Those names become paths.
+        let has_good_names = |it: &Source| check_name(&it.disk).and(check_name(&it.disk_id)).is_ok();
+        from_json(&bytes)
+            .filter(|it: &Self| check_size(it.size).is_ok() && it.source.iter().all(has_good_names))
     }
 }
 

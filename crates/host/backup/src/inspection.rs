@@ -6,8 +6,8 @@ use futures::{StreamExt, TryStreamExt, stream};
 
 use crate::chain::{Links, Plan};
 use crate::error::Result;
-use crate::format::{BLOCK, DATA, File, Id, Lengths, Pack, count_blocks};
-use crate::{PACKS_AT_ONCE, Progress, Repository, SMALL_FILES_AT_ONCE};
+use crate::format::{BLOCK, DATA, File, Id, Lengths, count_blocks};
+use crate::{Key, PACKS_AT_ONCE, Progress, Repository, SMALL_FILES_AT_ONCE};
 
 /// What is wrong with each of some packs, in words that name its file.
 pub type Flaws = BTreeMap<(Id, usize), String>;
@@ -15,6 +15,7 @@ pub type Flaws = BTreeMap<(Id, usize), String>;
 /// It remembers what it has seen, so one serves for all the backups of a disk.
 pub struct Inspection<'a> {
     repository: &'a Repository,
+    key: Option<&'a Key>,
     links: Links,
     folders: BTreeMap<Id, Folder>,
     /// The packs that have been read, each with its flaw if it has one.
@@ -29,7 +30,23 @@ struct Folder {
 
 impl<'a> Inspection<'a> {
     pub fn new(repository: &'a Repository) -> Self {
-        Self { repository, links: Links::new(), folders: BTreeMap::new(), verdicts: BTreeMap::new() }
+        Self { key: repository.key.as_ref(), ..Self::keyless(repository) }
+    }
+
+    /// For backups that have any key, or none.
+    pub fn keyless(repository: &'a Repository) -> Self {
+        Self {
+            repository,
+            key: None,
+            links: Links::new(),
+            folders: BTreeMap::new(),
+            verdicts: BTreeMap::new(),
+        }
+    }
+
+    pub async fn authentic_plan(&mut self, id: Id) -> Result<Plan> {
+        let plan = self.plan(id).await?;
+        self.repository.authenticate_chain(id, &self.links).map(|()| plan)
     }
 
     pub async fn plan(&mut self, id: Id) -> Result<Plan> {
@@ -49,10 +66,11 @@ impl<'a> Inspection<'a> {
     }
 
     pub async fn read(&mut self, packs: Vec<(Id, usize)>) -> Result<Flaws> {
-        let judge = async |&(id, number)| match self.repository.read::<Pack>(File::Pack(id, number)).await {
-            Err(error) if !error.is_damage() => Err(error),
-            outcome => Ok(((id, number), outcome.err().map(|error| error.to_string()))),
-        };
+        let judge =
+            async |&(id, number)| match self.repository.check_pack(File::Pack(id, number), self.key).await {
+                Err(error) if !error.is_damage() => Err(error),
+                outcome => Ok(((id, number), outcome.err().map(|error| error.to_string()))),
+            };
         let unread = packs.iter().filter(|pack| !self.verdicts.contains_key(pack));
         let verdicts: Vec<_> =
             stream::iter(unread).map(judge).buffer_unordered(PACKS_AT_ONCE).try_collect().await?;
@@ -64,9 +82,11 @@ impl<'a> Inspection<'a> {
     pub async fn read_all(&mut self, plan: &Plan, progress: Progress<'_>) -> Result<Flaws> {
         let (repository, weigh) = (self.repository, |pack| count_blocks(&plan[&pack]) * BLOCK);
         let unread = Vec::from_iter(plan.keys().copied().filter(|pack| !self.verdicts.contains_key(pack)));
+        let key = self.key;
         let (mut done, total) = (0, unread.iter().copied().map(weigh).sum());
-        let judge = async |pack @ (id, number)| match repository.read::<Pack>(File::Pack(id, number)).await {
-            Ok(_) => Ok((pack, None)),
+        let judge = async |pack @ (id, number)| match repository.check_pack(File::Pack(id, number), key).await
+        {
+            Ok(()) => Ok((pack, None)),
             Err(error) => repository.blame_file(error).await.map(|flaw| (pack, Some(flaw.to_string()))),
         };
         let mut verdicts = stream::iter(unread).map(judge).buffer_unordered(PACKS_AT_ONCE);

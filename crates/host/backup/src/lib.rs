@@ -10,6 +10,8 @@ mod commit;
 mod create;
 mod directory;
 mod disks;
+mod encryption;
+mod entries;
 mod error;
 mod format;
 mod history;
@@ -27,6 +29,7 @@ mod verify;
 mod window;
 
 pub use create::{Created, Creation};
+pub use encryption::{Key, MalformedKey};
 pub use error::Error;
 pub use format::{Backup, Manifest, Settings};
 pub use location::S3Access;

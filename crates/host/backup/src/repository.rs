@@ -11,11 +11,11 @@ use object_store::{ObjectStoreExt, PutMode};
 use tokio::time::Instant;
 
 use crate::error::{Error, Result};
-use crate::format::{Backup, Contents, File, Flaw, INCREMENTS, Id, Increment, MANIFESTS};
+use crate::format::{Backup, Contents, DiskKey, File, Flaw, INCREMENTS, Id, Increment, MANIFESTS, Pack};
 use crate::history::History;
 use crate::location::{Location, S3_RETRY_TIMEOUT, S3Access};
 use crate::window::Window;
-use crate::{SMALL_FILES_AT_ONCE, directory, on_worker};
+use crate::{Key, SMALL_FILES_AT_ONCE, directory, on_worker};
 
 /// A larger file is another program's, and might not fit in memory.
 const MANIFEST_SIZE_MAX: u64 = 16 << 20;
@@ -25,6 +25,8 @@ const SLOW_TRIES: usize = 3;
 /// The backups at one URL. Any number of commands may use it at once, from any hosts.
 pub struct Repository {
     pub(crate) location: Location,
+    /// What is written is encrypted with it, and what is restored or verified must have been.
+    pub(crate) key: Option<Key>,
     pub(crate) bytes_sent: Cell<u64>,
     window: Window,
     /// The store has been seen to refuse a conditional write.
@@ -52,27 +54,45 @@ impl Repository {
     pub(crate) fn at(location: Location) -> Self {
         Self {
             location,
+            key: None,
             bytes_sent: Cell::new(0),
             window: Window::new(),
             honours_conditions: Cell::new(false),
         }
     }
 
+    pub fn with_key(self, key: Option<Key>) -> Self {
+        Self { key, ..self }
+    }
+
     pub async fn backup(&self, name: &str) -> Result<Backup> {
         check_name(name)?;
-        self.try_read(File::Manifest(name.into())).await?.ok_or_else(|| Error::NoSuchBackup(name.into()))
+        self.manifest(name).await?.ok_or_else(|| Error::NoSuchBackup(name.into()))
+    }
+
+    pub(crate) async fn manifest(&self, name: &str) -> Result<Option<Backup>> {
+        let file = File::Manifest(name.into());
+        match self.try_read::<Backup>(file.clone()).await? {
+            // Anybody can work out a checksum, and a signature covers only the name within.
+            Some(it) if it.name() != name => {
+                Err(Error::Damaged { file: self.url_of(&file), why: "it is another backup's".into() })
+            }
+            found => Ok(found),
+        }
     }
 
     /// Whether the name stands for that increment now.
     pub(crate) async fn is_named(&self, id: Id, name: &str) -> Result<bool> {
-        Ok(self.try_read::<Backup>(File::Manifest(name.into())).await?.is_some_and(|it| it.id() == id))
+        Ok(self.manifest(name).await?.is_some_and(|it| it.id() == id))
     }
 
     pub async fn backups(&self) -> Result<Listing> {
         let mut files = self.list(MANIFESTS).await?;
         files.retain(|_, size| *size <= MANIFEST_SIZE_MAX);
-        let read = async |file: File| (self.try_read::<Backup>(file.clone()).await, file);
-        let mut reads = stream::iter(files.into_keys()).map(read).buffered(SMALL_FILES_AT_ONCE);
+        let names =
+            files.into_keys().filter_map(|it| if let File::Manifest(name) = it { Some(name) } else { None });
+        let read = async |name: String| (self.manifest(&name).await, File::Manifest(name));
+        let mut reads = stream::iter(names).map(read).buffered(SMALL_FILES_AT_ONCE);
         let (mut backups, mut unusable) = (Vec::new(), BTreeMap::new());
         while let Some((read, file)) = reads.next().await {
             match read {
@@ -86,11 +106,22 @@ impl Repository {
             // The rest are other programs' files.
             unusable.retain(|file, _| intended.contains(file));
         }
-        backups.sort_by_key(|it| (it.manifest.created, it.manifest.finished_ms));
-        let order = History::of(&backups, []).oldest_first(&backups);
-        let places: BTreeMap<_, _> = order.into_iter().zip(0..).collect();
-        backups.sort_by_key(|it| places[&it.id()]);
+        sort_oldest_first(&mut backups);
         Ok(Listing { backups, damage: unusable.into_values().collect() })
+    }
+
+    /// Those that were made of a disk while it had this name.
+    pub async fn backups_of(&self, disk: &str) -> Result<Listing> {
+        check_name(disk)?;
+        let mut listing = match self.survey_disks(&[DiskKey::Name(disk.into())], &[]).await {
+            Ok(survey) if self.exists(File::AllEntered).await? => {
+                Listing { backups: survey.backups, damage: survey.damage }
+            }
+            Err(error) if !error.is_damage() => return Err(error),
+            _ => self.backups().await?,
+        };
+        listing.backups.retain(|it| it.manifest.disk == disk);
+        Ok(listing)
     }
 
     /// Every manifest that some increment was to have, unless a damaged record hides one.
@@ -119,16 +150,37 @@ impl Repository {
     }
 
     pub(crate) async fn read<T: Contents>(&self, file: File) -> Result<T> {
-        let url = self.url_of(&file);
-        self.try_read(file).await?.ok_or(Error::Missing { file: url })
+        self.read_as(file, File::unseal).await
     }
 
     pub(crate) async fn try_read<T: Contents>(&self, file: File) -> Result<Option<T>> {
+        self.try_read_as(file, File::unseal).await
+    }
+
+    pub(crate) async fn read_pack(&self, file: File, key: Option<&Key>) -> Result<Pack> {
+        let key = key.cloned();
+        self.read_as(file, move |file: &File, bytes: &[u8]| file.unseal_pack(bytes, key.as_ref())).await
+    }
+
+    /// Without a key it finds damage, but not forgery.
+    pub(crate) async fn check_pack(&self, file: File, key: Option<&Key>) -> Result {
+        match key {
+            Some(_) => self.read_pack(file, key).await.map(drop),
+            None => self.read_as(file, File::check_pack).await,
+        }
+    }
+
+    async fn read_as<T: Send + 'static>(&self, file: File, unseal: impl Unseal<T>) -> Result<T> {
+        let url = self.url_of(&file);
+        self.try_read_as(file, unseal).await?.ok_or(Error::Missing { file: url })
+    }
+
+    async fn try_read_as<T: Send + 'static>(&self, file: File, unseal: impl Unseal<T>) -> Result<Option<T>> {
         let fetch = || async { self.location.store.get(&path_of(&file)).await?.bytes().await };
         let fetched = self.window.admit(&file, again_if_slow(fetch)).await;
         let Some(bytes) = self.if_found("read", &file, fetched)? else { return Ok(None) };
         let url = self.url_of(&file);
-        on_worker(move || file.unseal(&bytes)).await.map(Some).map_err(|flaw| match flaw {
+        on_worker(move || unseal(&file, &bytes)).await.map(Some).map_err(|flaw| match flaw {
             Flaw::Damaged(why) => Error::Damaged { file: url, why },
             Flaw::Version(version) => Error::UnknownFormat { file: url, version },
         })
@@ -143,6 +195,12 @@ impl Repository {
     /// A file appears whole or not at all, and is durable when this returns. It gives the file's size.
     pub(crate) async fn write(&self, file: File, contents: impl Contents) -> Result<u64> {
         let (bytes, file) = on_worker(move || (file.seal(&contents), file)).await;
+        self.put(file, bytes).await
+    }
+
+    pub(crate) async fn write_pack(&self, file: File, pack: Pack, key: Option<&Key>) -> Result<u64> {
+        let key = key.cloned();
+        let (bytes, file) = on_worker(move || (file.seal_pack(&pack, key.as_ref()), file)).await;
         self.put(file, bytes).await
     }
 
@@ -164,6 +222,17 @@ impl Repository {
             Err(source) => return Err(self.failure("write", file, source)),
         }
         Ok(true)
+    }
+
+    /// Whether nothing was ever backed up here, or else the store is out of sight, as under a bare mount point.
+    pub(crate) async fn looks_new(&self) -> Result<bool> {
+        Ok(!self.exists(File::Marker).await? && self.recorded().await?.is_empty())
+    }
+
+    /// Marks a store that looks new.
+    pub(crate) async fn begin(&self) -> Result {
+        self.mark().await?;
+        self.enter([File::AllEntered]).await
     }
 
     /// Notes that backups are kept here, and tries the store's conditional writes on that note. They take the place of
@@ -190,7 +259,7 @@ impl Repository {
         Ok(!self.exists(File::Tombstone(id)).await? && self.exists(File::Increment(id)).await?)
     }
 
-    async fn put(&self, file: File, bytes: Bytes) -> Result<u64> {
+    pub(crate) async fn put(&self, file: File, bytes: Bytes) -> Result<u64> {
         let (size, path) = (bytes.len() as u64, path_of(&file));
         let put = || self.location.store.put(&path, bytes.clone().into());
         let outcome = self.window.admit(&file, again_if_slow(put)).await;
@@ -260,6 +329,17 @@ impl Repository {
     ) -> Error {
         Error::Store { action, file: self.url_of(file), source: source.into() }
     }
+}
+
+trait Unseal<T>: FnOnce(&File, &[u8]) -> std::result::Result<T, Flaw> + Send + 'static {}
+
+impl<T, F: FnOnce(&File, &[u8]) -> std::result::Result<T, Flaw> + Send + 'static> Unseal<T> for F {}
+
+pub fn sort_oldest_first(backups: &mut [Backup]) {
+    backups.sort_by_key(|it| (it.manifest.created, it.manifest.finished_ms));
+    let order = History::of(backups, []).oldest_first(&*backups);
+    let places: BTreeMap<_, _> = order.into_iter().zip(0..).collect();
+    backups.sort_by_key(|it| places[&it.id()]);
 }
 
 /// The library doesn't repeat a conditional write or a deletion that has timed out, since it can't know that to be safe.

@@ -44,12 +44,12 @@ pub struct Restoration<'a> {
 
 impl<'a> Restoration<'a> {
     pub async fn plan(repository: &'a Repository, client: &'a Client, backup: &str) -> Result<Self> {
-        let manifest = repository.backup(backup).await?.manifest;
+        let backup = repository.backup(backup).await?;
         Ok(Self {
             repository,
             client,
-            plan: repository.plan(manifest.increment, &mut Links::new()).await?,
-            manifest,
+            plan: repository.authentic_plan(&backup, &mut Links::new()).await?,
+            manifest: backup.manifest,
             has_begun: Cell::new(false),
         })
     }

@@ -31,7 +31,7 @@ impl<'a> Retention<'a> {
         let mut by_disk = Vec::from_iter(&survey.backups);
         by_disk.sort_by_key(|&it| std::cmp::Reverse(&it.manifest.disk));
 
-        let inspection = Inspection::new(repository);
+        let inspection = Inspection::keyless(repository);
         let mut this = Self {
             repository,
             inspection,
@@ -44,7 +44,7 @@ impl<'a> Retention<'a> {
             let mut followers = followers_of.remove(&id).unwrap_or_default();
             if let Some(&backup) = backups.get(&id) {
                 if std::mem::replace(&mut disk, &backup.manifest.disk) != backup.manifest.disk {
-                    this.inspection = Inspection::new(repository);
+                    this.inspection = Inspection::keyless(repository);
                 }
                 if followers.len() >= keep {
                     this.compare(backup, followers.values().copied()).await?;

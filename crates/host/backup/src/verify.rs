@@ -6,7 +6,7 @@ use futures::{StreamExt, TryStreamExt, stream};
 
 use crate::chain::Links;
 use crate::error::Result;
-use crate::format::{BLOCK, Backup, File, Id, Pack, Runs, count_blocks};
+use crate::format::{BLOCK, Backup, File, Id, Runs, count_blocks};
 use crate::{PACKS_AT_ONCE, Progress, Repository};
 
 impl Repository {
@@ -21,7 +21,7 @@ impl Repository {
         let mut findings = vec![Vec::new(); backups.len()];
         let mut needs = BTreeMap::<(Id, usize), Vec<(usize, Runs)>>::new();
         for (nth, backup) in backups.iter().enumerate() {
-            match self.plan(backup.id(), &mut links).await {
+            match self.authentic_plan(backup, &mut links).await {
                 Ok(plan) => {
                     plan.into_iter().for_each(|(pack, runs)| needs.entry(pack).or_default().push((nth, runs)))
                 }
@@ -32,7 +32,7 @@ impl Repository {
         let (mut done, total) = (0, needs.values().filter_map(|users| weigh(users)).sum());
         let read = async |((id, number), users)| {
             let file = File::Pack(id, number);
-            let pack = match self.read::<Pack>(file.clone()).await {
+            let pack = match self.read_pack(file.clone(), self.key.as_ref()).await {
                 Err(error) => Err(self.blame_file(error).await?),
                 pack => pack,
             };

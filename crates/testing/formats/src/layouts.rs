@@ -6,7 +6,7 @@ use std::collections::BTreeSet;
 
 use proc_macro2::{Delimiter, TokenStream, TokenTree};
 use quote::ToTokens;
-use syn::{Attribute, Fields, ImplItem, Item, ItemEnum, ItemImpl};
+use syn::{Attribute, Field, ImplItem, Item, ItemEnum, ItemImpl, ItemStruct};
 use xxhash_rust::xxh3::xxh3_64;
 
 /// Marks the hash of code that lays bytes out itself. Only a person can tell whether a change to that only adds.
@@ -15,6 +15,8 @@ pub const BY_HAND: &str = "by hand";
 const SIGNS_OF_LAYOUT: [&str; 5] =
     ["to_le_bytes", "to_be_bytes", ".put_u", "encode(&(", "encode_in_parts(&("];
 const VERSION_CONSTANTS: [&str; 4] = ["FORMAT", "MAGIC", "VERSION", "PROTOCOL"];
+/// Its structs are stored as JSON, whose readers pass over fields that they don't know.
+const JSON_OWNER: &str = "backup";
 
 #[derive(Default)]
 pub struct Layouts {
@@ -39,10 +41,10 @@ impl Layouts {
                     .flat_map(|(_, items)| items)
                     .for_each(|it| self.add_item(owner, it));
             }
-            Item::Struct(it) if is_serialised(&it.attrs) => {
-                let line = format!("{}{}{}", it.ident, describe_fields(&it.fields), serde_options(&it.attrs));
-                (vec![line], has(&it.attrs, "derive", "ToSchema").then_some(&it.ident))
-            }
+            Item::Struct(it) if is_serialised(&it.attrs) => (
+                describe_struct(it, owner == JSON_OWNER),
+                has(&it.attrs, "derive", "ToSchema").then_some(&it.ident),
+            ),
             Item::Enum(it) if is_serialised(&it.attrs) || has(&it.attrs, "repr", "u8") => {
                 (describe_variants(it), has(&it.attrs, "derive", "ToSchema").then_some(&it.ident))
             }
@@ -111,9 +113,19 @@ fn serde_options(attributes: &[Attribute]) -> String {
         .collect()
 }
 
+/// In JSON, a field that may be absent is an addition, and so has a line of its own.
+fn describe_struct(item: &ItemStruct, is_json: bool) -> Vec<String> {
+    let is_addition = |field: &&Field| is_json && has(&field.attrs, "serde", "Option::is_none");
+    let (additions, others): (Vec<_>, Vec<_>) = item.fields.iter().partition(is_addition);
+    let first = format!("{}{}{}", item.ident, describe_fields(others), serde_options(&item.attrs));
+    let additions =
+        additions.into_iter().map(|it| format!("{} may have {}", item.ident, describe_fields([it])));
+    additions.chain([first]).collect()
+}
+
 /// With their names, or two fields of one type could change places unseen.
-fn describe_fields(fields: &Fields) -> String {
-    let described = fields.iter().map(|field| {
+fn describe_fields<'a>(fields: impl IntoIterator<Item = &'a Field>) -> String {
+    let described = fields.into_iter().map(|field| {
         let name = field.ident.as_ref().map_or_else(String::new, |name| format!("{name}: "));
         format!("{name}{}{}", text(&field.ty), serde_options(&field.attrs))
     });

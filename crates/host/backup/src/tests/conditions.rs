@@ -31,7 +31,7 @@ async fn a_backup_is_not_given_up_while_its_outcome_may_be_on_its_way() {
     let (files, random) = (Arc::<InMemory>::default(), &mut Rng::with_seed(1));
     let (id, plain) = (Id::random(), connect(&files, Faults::default(), random));
     let increment =
-        Increment { parent: None, depth: 1, size: 4096, backup: "b".into(), snapshot_id: "".into() };
+        Increment { parent: None, depth: 1, size: 4096, backup: "b".into(), ..Increment::default() };
     plain.announce(id, &increment, &Index { written: Vec::new(), zeroed: Vec::new() }).await.unwrap();
 
     let rivalled = connect(&files, Faults { has_rival: true, ..Faults::default() }, random);

@@ -9,7 +9,7 @@ use kelpie_client::{ClientError, Fault};
 use kelpie_node_api::{ChangedRange, DiffPage, DiskCommand, DiskDetails, Refusal, SnapshotInfo};
 
 use crate::chain::Links;
-use crate::disks::{PackReader, Snapshots};
+use crate::disks::{PackReader, Snapshots, identity_of};
 use crate::error::Result;
 use crate::format::{BLOCK, Backup, Id, Pack, Runs};
 use crate::{Creation, Repository};
@@ -34,12 +34,13 @@ pub struct Facts {
 #[derive(Clone, Default)]
 pub struct State {
     pub name: String,
+    pub id: u64,
     /// Unset while its node is of release 0.2.0.
     pub history_id: Option<String>,
     pub image: Image,
     pub are_drives_full: bool,
     past: Vec<Id>,
-    snapshots: Vec<(SnapshotInfo, Image)>,
+    pub snapshots: Vec<(SnapshotInfo, Image)>,
 }
 
 #[derive(Clone)]
@@ -91,6 +92,10 @@ impl<'a> MemoryDisk<'a> {
 
 impl Snapshots for MemoryDisk<'_> {
     type Reader = Image;
+
+    fn identity(&self) -> String {
+        identity_of(None, self.state.borrow().id)
+    }
 
     async fn details(&self) -> Result<DiskDetails> {
         let state = self.state.borrow();
@@ -179,7 +184,7 @@ impl PackReader for Image {
 
 pub async fn restore(repository: &Repository, backup: &Backup) -> Result<Image> {
     let mut image = vec![0; (backup.manifest.size / BLOCK) as usize];
-    for (pack, runs) in repository.plan(backup.id(), &mut Links::new()).await? {
+    for (pack, runs) in repository.authentic_plan(backup, &mut Links::new()).await? {
         let data = repository.read_blocks(pack, &runs).await?.concat();
         for (block, bytes) in runs.into_iter().flatten().zip(data.chunks(BLOCK as usize)) {
             image[block as usize] = bytes[0];

@@ -2,15 +2,28 @@
 
 mod conditions;
 mod disk;
+mod keys;
 mod memory;
 mod overlaps;
 mod prunes;
+mod snapshots;
 mod store;
 mod swarm;
 
 use crate::error::{Error, Result};
 use crate::format::{File, Id, Index};
-use crate::{Pruned, Pruning, Repository, S3Access, Selection};
+use crate::{Key, Pruned, Pruning, Repository, S3Access, Selection};
+
+fn key(byte: u8) -> Key {
+    Key::parse(&hex::encode([byte; 32])).unwrap()
+}
+
+/// `BACKUP_SEEDS=FROM..TO` gives others.
+fn seeds(count: u64) -> std::ops::Range<u64> {
+    let Ok(seeds) = std::env::var("BACKUP_SEEDS") else { return 0..count };
+    let (first, end) = seeds.split_once("..").unwrap();
+    first.parse().unwrap()..end.parse().unwrap()
+}
 
 fn named(names: &[&str]) -> Selection {
     Selection::Named(names.iter().map(ToString::to_string).collect())

@@ -11,6 +11,7 @@ use object_store::throttle::{ThrottleConfig, ThrottledStore};
 use rangemap::RangeSet;
 
 use super::disk::{Image, restore};
+use super::store::files_but_markers;
 use super::{named, prune};
 use crate::Repository;
 use crate::error::{Error, Result};
@@ -53,7 +54,7 @@ pub async fn back_up(
     let id = Id::parse(&format!("{:016x}", random.u64(..))).unwrap();
     let (size, depth) = (image.len() as u64 * BLOCK, base.map_or(1, |(it, _)| it.manifest.created + 1));
     let parent = base.map(|(it, _)| it.id());
-    let increment = Increment { parent, depth, size, backup: id.to_string(), snapshot_id: String::new() };
+    let increment = Increment { parent, depth, size, backup: id.to_string(), ..Increment::default() };
     let index = Index { written: written.into_iter().collect(), zeroed: zeroed.into_iter().collect() };
     repository.announce(id, &increment, &index).await?;
     for (number, runs) in index.packs().into_iter().enumerate() {
@@ -63,7 +64,8 @@ pub async fn back_up(
     }
     let (name, disk, settings) = (increment.backup, "disk".into(), Default::default());
     let manifest = Manifest { name, disk, created: depth, finished_ms: 0, size, settings, increment: id };
-    let backup = Backup { manifest, origin: None, follows: Some(Vec::new()) };
+    let backup =
+        Backup { manifest, origin: None, follows: Some(Vec::new()), signature: None, first_name: None };
     repository.commit(&backup).await.map(|()| (backup, image))
 }
 
@@ -111,7 +113,7 @@ async fn backups_and_prunes_that_overlap_and_die_harm_no_other_backup_and_leave_
             repository.remove(&backup).await.unwrap();
         }
         prune(&repository, named(&[]), true).await.unwrap();
-        assert_eq!(repository.list("").await.unwrap(), [(File::Marker, 0)].into(), "seed {seed}");
+        assert_eq!(files_but_markers(&store).await, [""; 0], "seed {seed}");
     }
     assert!(restored > 120, "only {restored} backups were kept");
 }

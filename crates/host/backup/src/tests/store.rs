@@ -53,6 +53,11 @@ pub async fn all_files(files: &InMemory) -> Vec<ObjectMeta> {
     files.list(None).try_collect().await.unwrap()
 }
 
+pub async fn files_but_markers(files: &InMemory) -> Vec<String> {
+    let paths = all_files(files).await.into_iter().map(|it| it.location.to_string());
+    paths.filter(|it| !matches!(File::parse(it), Some(File::Marker | File::AllEntered))).collect()
+}
+
 pub async fn bytes_used(files: &InMemory) -> u64 {
     all_files(files).await.iter().map(|it| it.size).sum()
 }

@@ -145,15 +145,13 @@ impl World<'_> {
         let all = full.backups().await.unwrap().backups;
         prune(&full, named(&Vec::from_iter(all.iter().map(|it| it.name()))), true).await.unwrap();
         let left = Vec::from_iter(all_files(&self.files).await.iter().map(|it| it.location.to_string()));
-        assert_eq!(left, [File::Marker.to_string()], "seed {}", self.seed);
+        assert_eq!(left, [File::AllEntered, File::Marker].map(|it| it.to_string()), "seed {}", self.seed);
     }
 }
 
 #[tokio::test(start_paused = true)]
 async fn every_backup_that_should_be_kept_restores() {
-    let seeds = std::env::var("BACKUP_SEEDS").unwrap_or("0..90".into());
-    let (first, end) = seeds.split_once("..").unwrap();
-    let (seeds, mut kept, mut deleted) = (first.parse::<u64>().unwrap()..end.parse().unwrap(), 0, 0);
+    let (seeds, mut kept, mut deleted) = (super::seeds(90), 0, 0);
     for seed in seeds.clone() {
         let (truth, mut random) = (Truth::default(), Rng::with_seed(seed));
         fastrand::seed(random.u64(..));

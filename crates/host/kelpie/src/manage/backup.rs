@@ -1,18 +1,19 @@
 //! `kelpie backup`.
 
 use std::num::NonZeroUsize;
+use std::path::{Path, PathBuf};
 use std::time::SystemTime;
 
 use kelpie_backup::{
-    Backup, Created, Creation, Listing, Pruned, Pruning, Repository, Restoration, Selection,
+    Backup, Created, Creation, Key, Listing, Pruned, Pruning, Repository, Restoration, Selection,
 };
-use kelpie_client::Client;
-use kelpie_node_api::Refusal;
+use kelpie_client::{Client, read_text};
+use kelpie_node_api::{Refusal, check_export_name};
 use serde::Serialize;
 
 use super::transfer::import::{discard, discard_old_drafts, draft_prefix};
 use crate::environment::s3_access;
-use crate::error::{Error, Result};
+use crate::error::{Context, Error, Result};
 use crate::output::{Output, Progress, headed, note};
 use crate::signals::{stop_request, unless_stopped};
 use crate::target::Target;
@@ -28,13 +29,32 @@ pub struct Source {
     from: String,
 }
 
+#[derive(clap::Args)]
+pub struct KeyFile {
+    /// The file with the key of encrypted backups; `kelpie secret > FILE` makes one
+    #[arg(long, value_name = "FILE")]
+    key_file: Option<PathBuf>,
+}
+
+impl KeyFile {
+    pub fn read(&self) -> Result<Option<Key>> {
+        self.key_file.as_deref().map(read_key).transpose()
+    }
+}
+
+pub fn read_key(path: &Path) -> Result<Key> {
+    Key::parse(&read_text(path).on("read the key file", path)?).on("use the key file", path)
+}
+
 #[derive(clap::Subcommand)]
 pub enum Command {
-    /// Back a disk up, in use or not; after the first time, only its changes are sent
+    /// Back a disk up, in use or not, or a snapshot; after the first time, only its changes are sent
     ///
-    /// It leaves one snapshot, NAME@backup-..., for the next backup to compare with.
+    /// A disk's backup leaves one snapshot, NAME@backup-..., for the next to compare with. A snapshot's leaves none, so
+    /// keep that snapshot until a later one has been backed up.
     /// S3 takes AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY, and AWS_REGION or AWS_ENDPOINT_URL.
     Create {
+        #[arg(value_name = "NAME[@SNAP]")]
         name: String,
         /// Where to put it: file:///DIR or s3://BUCKET/PREFIX
         #[arg(long, value_name = "URL")]
@@ -52,16 +72,26 @@ pub enum Command {
         /// Check only the lengths of the files that it builds on, and don't read them
         #[arg(long)]
         trust_store: bool,
+        #[command(flatten)]
+        key: KeyFile,
     },
     /// List backups, oldest first; it needs no cluster
     #[command(visible_alias = "ls")]
-    List(Source),
+    List {
+        #[command(flatten)]
+        source: Source,
+        /// Only those that were made of a disk of this name; it reads no others
+        #[arg(long, value_name = "NAME")]
+        disk: Option<String>,
+    },
     /// Make a new disk from a backup, on any cluster
     Restore {
         backup: String,
         new: String,
         #[command(flatten)]
         source: Source,
+        #[command(flatten)]
+        key: KeyFile,
     },
     /// Read all that backups need, and name any file that is damaged or missing; it needs no cluster
     Verify {
@@ -70,8 +100,15 @@ pub enum Command {
         backups: Vec<String>,
         #[command(flatten)]
         source: Source,
+        /// Only those that were made of a disk of this name
+        #[arg(long, value_name = "NAME", conflicts_with = "backups")]
+        disk: Option<String>,
+        #[command(flatten)]
+        key: KeyFile,
     },
     /// Delete backups, and free the space that no other needs; it needs no cluster
+    ///
+    /// Encrypted backups need no key for that, but with it more of their space is freed.
     Prune {
         #[arg(value_name = "BACKUP")]
         backups: Vec<String>,
@@ -83,6 +120,11 @@ pub enum Command {
         /// Also give up interrupted backups; any that are under way will fail
         #[arg(long)]
         unfinished: bool,
+        /// Only among those that were made of a disk of this name; it reads no others
+        #[arg(long, value_name = "NAME", conflicts_with = "backups")]
+        disk: Option<String>,
+        #[command(flatten)]
+        key: KeyFile,
     },
 }
 
@@ -107,28 +149,38 @@ impl From<kelpie_backup::Error> for Error {
 impl Command {
     pub async fn run(self, target: &Target, output: Output) -> Result {
         match self {
-            Self::Create { name, to, backup, full, trust_store } => {
-                let backup = backup.unwrap_or_else(|| name_with_time(&name));
-                let created = create(&target.client().await?, &name, &to, &backup, full, trust_store).await?;
+            Self::Create { name, to, backup, full, trust_store, key } => {
+                check_export_name(&name)?;
+                let backup = backup.unwrap_or_else(|| name_with_time(&name.replace('@', "-")));
+                let (key, client) = (key.read()?, target.client().await?);
+                let repository = Repository::open_or_create(&to, s3_access()?)?.with_key(key);
+                let created = create(&client, &repository, &name, &backup, full, trust_store).await?;
                 created.notes.iter().for_each(note);
                 output.show_changed(&created, |it| {
                     format!("Backed {name} up as {backup}; {} sent.", Size(it.bytes_sent))
                 })
             }
-            Self::List(source) => {
-                let Listing { backups, damage } = source.open()?.backups().await?;
+            Self::List { source, disk } => {
+                let Listing { backups, damage } = listing_of(&source.open()?, disk.as_deref()).await?;
                 output.show(&backups, |all| list(all))?;
                 fail_for(damage.iter().map(ToString::to_string).collect())
             }
-            Self::Restore { backup, new, source } => {
-                let size = restore(&source.open()?, &target.client().await?, &backup, &new).await?;
+            Self::Restore { backup, new, source, key } => {
+                let repository = source.open()?.with_key(key.read()?);
+                let size = restore(&repository, &target.client().await?, &backup, &new).await?;
                 output.done(format!("Restored {backup} as {new}, {}.", Size(size)))
             }
-            Self::Verify { backups, source } => verify(&source.open()?, &backups, output).await,
-            Self::Prune { backups, source, keep, unfinished } => {
+            Self::Verify { backups, source, disk, key } => {
+                Box::pin(verify(&source.open()?.with_key(key.read()?), &backups, disk.as_deref(), output))
+                    .await
+            }
+            Self::Prune { backups, source, keep, unfinished, disk, key } => {
                 let selection = keep
                     .map_or_else(|| Selection::Named(backups.into_iter().collect()), Selection::AllButNewest);
-                prune(&source.open()?, selection, unfinished, output).await
+                let repository = source.open()?.with_key(key.read()?);
+                let mut pruning = Pruning::new(&repository);
+                pruning.disk = disk.as_deref();
+                prune(&pruning, selection, unfinished, output).await
             }
         }
     }
@@ -141,18 +193,19 @@ pub fn name_with_time(stem: &str) -> String {
 
 async fn create(
     client: &Client,
-    disk: &str,
-    url: &str,
+    repository: &Repository,
+    source: &str,
     backup: &str,
     is_full: bool,
     trusts_store: bool,
 ) -> Result<Created> {
-    let repository = Repository::open_or_create(url, s3_access()?)?;
+    let (disk, snapshot) = source.split_once('@').map_or((source, None), |(disk, it)| (disk, Some(it)));
     let progress = Progress::new("Backing up");
     let report = |done, total| progress.report(done, total);
     let checking = Progress::new("Checking earlier backups");
     let report_checking = |done, total| checking.report(done, total);
-    let mut creation = Creation::new(&repository, disk, &report);
+    let mut creation = Creation::new(repository, disk, &report);
+    creation.snapshot = snapshot;
     (creation.trusts_store, creation.checking) = (trusts_store, &report_checking);
     match unless_stopped(stop_request()?, creation.run(client, backup, is_full)).await {
         Err(error) if creation.has_begun() => Err(Error::Unfinished(format!(
@@ -204,14 +257,21 @@ async fn restore(repository: &Repository, client: &Client, backup: &str, name: &
     Ok(restoration.manifest.size)
 }
 
-async fn verify(repository: &Repository, names: &[String], output: Output) -> Result {
+async fn listing_of(repository: &Repository, disk: Option<&str>) -> Result<Listing> {
+    Ok(match disk {
+        Some(disk) => Box::pin(repository.backups_of(disk)).await?,
+        None => repository.backups().await?,
+    })
+}
+
+async fn verify(repository: &Repository, names: &[String], disk: Option<&str>, output: Output) -> Result {
     #[derive(Serialize)]
     struct Verdict<'a> {
         name: &'a str,
         damage: Vec<String>,
     }
 
-    let mut listing = if names.is_empty() { repository.backups().await? } else { Listing::default() };
+    let mut listing = if names.is_empty() { listing_of(repository, disk).await? } else { Listing::default() };
     for name in names {
         listing.backups.push(repository.backup(name).await?);
     }
@@ -219,6 +279,16 @@ async fn verify(repository: &Repository, names: &[String], output: Output) -> Re
     if listing.backups.is_empty() && problems.is_empty() {
         return Err(Error::failed("there are no backups there"));
     }
+    // Those may well be whole, so they get no verdict.
+    let mut locked = Vec::new();
+    listing.backups.retain(|backup| match repository.authenticate(backup) {
+        Err(error) if error.is_about_key() => {
+            problems.push(error.to_string());
+            locked.push(backup.name().to_owned());
+            false
+        }
+        _ => true,
+    });
     // Only one disk's backups share files, so only their plans need be in memory together.
     listing.backups.sort_by(|one, other| one.manifest.disk.cmp(&other.manifest.disk));
     let mut verdicts = Vec::new();
@@ -231,7 +301,8 @@ async fn verify(repository: &Repository, names: &[String], output: Output) -> Re
             verdicts.push(Verdict { name, damage });
         }
     }
-    let pruned = names.iter().filter(|&name| verdicts.iter().all(|it| it.name != name));
+    let pruned =
+        names.iter().filter(|&name| !locked.contains(name) && verdicts.iter().all(|it| it.name != name));
     problems.extend(pruned.map(|name| format!("{name} has been pruned meanwhile")));
     let row =
         |it: &Verdict| [it.name, if it.damage.is_empty() { "whole" } else { "damaged" }].map(String::from);
@@ -239,8 +310,7 @@ async fn verify(repository: &Repository, names: &[String], output: Output) -> Re
     fail_for(problems)
 }
 
-async fn prune(repository: &Repository, selection: Selection, unfinished: bool, output: Output) -> Result {
-    let pruning = Pruning::new(repository);
+async fn prune(pruning: &Pruning<'_>, selection: Selection, unfinished: bool, output: Output) -> Result {
     let failure = match Box::pin(pruning.run(selection, unfinished)).await {
         Ok(pruned) => {
             output.show_changed(&pruned, describe_pruned)?;
@@ -270,6 +340,11 @@ fn describe_pruned(pruned: &Pruned) -> String {
             "Backups that are under way or were interrupted: {count}. --unfinished gives them up."
         ));
     }
+    if pruned.locked_packs > 0 {
+        lines.push(
+            "Some encrypted packs may be mostly unneeded. With their --key-file, a prune thins them.".into(),
+        );
+    }
     lines.join("\n")
 }
 
@@ -281,8 +356,9 @@ fn list(backups: &[Backup]) -> String {
     if backups.is_empty() {
         return "No backups there yet. Make one with `kelpie backup create NAME --to URL`.".into();
     }
-    let row = |Backup { manifest: it, .. }: &Backup| {
-        [it.name.clone(), it.disk.clone(), Size(it.size).to_string(), date(it.created)]
+    let row = |backup: &Backup| {
+        let (it, key) = (&backup.manifest, backup.key_id().unwrap_or("-").into());
+        [it.name.clone(), it.disk.clone(), Size(it.size).to_string(), date(it.created), key]
     };
-    headed(["BACKUP", "DISK", "SIZE", "CREATED"], backups.iter().map(row))
+    headed(["BACKUP", "DISK", "SIZE", "CREATED", "KEY"], backups.iter().map(row))
 }

@@ -4,6 +4,7 @@ mod damage;
 mod diffs;
 mod histories;
 mod interruptions;
+mod keys;
 mod link;
 mod mirrors;
 mod s3;
@@ -20,12 +21,12 @@ fn repository(cluster: &Cluster) -> String {
     format!("file://{}", cluster.path("backups").display())
 }
 
-/// In order of path, without the empty file that marks a store for good.
+/// In order of path, without the two empty files that mark a store for good.
 fn files_under(folder: &Path) -> Vec<PathBuf> {
     let entries = std::fs::read_dir(folder).unwrap().map(|entry| entry.unwrap().path());
     let mut files: Vec<_> =
         entries.flat_map(|it| if it.is_dir() { files_under(&it) } else { vec![it] }).collect();
-    files.retain(|it| !it.ends_with("increments/mark"));
+    files.retain(|it| !it.ends_with("increments/mark") && !it.ends_with("by-name/_complete"));
     files.sort();
     files
 }
@@ -83,9 +84,19 @@ fn backups_of_format_1_restore_for_ever() {
     }
 }
 
+#[test]
+fn backups_of_format_2_restore_for_ever() {
+    let folder = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/backups/format-2");
+    assert_kept_backups_restore(&format!("file://{folder} --key-file {folder}.key"));
+}
+
+/// The key, if there is one, follows the URL.
 fn assert_kept_backups_restore(url: &str) {
     let cluster = Cluster::start(3);
-    assert_eq!(cluster.names(&format!("backup list --from {url}")), ["tuesday", "wednesday"]);
+    for filter in ["", "--disk vm"] {
+        let line = format!("backup list {filter} --from {}", url.split(' ').next().unwrap());
+        assert_eq!(cluster.names(&line), ["tuesday", "wednesday"]);
+    }
     cluster.run(&format!("backup verify --from {url}"));
     let mut image = vec![0; 16 * MIB];
     image[..10 * MIB].fill(1);

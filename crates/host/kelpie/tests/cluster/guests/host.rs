@@ -28,7 +28,7 @@ const BUILD_DISK: &str = r#"
 
 pub struct Host {
     pub vm: Vm,
-    _folder: TempDir,
+    folder: TempDir,
 }
 
 /// As `setpriv` spells them.
@@ -57,12 +57,16 @@ impl Host {
         assert!(built.unwrap().success());
         let drive =
             format!("-drive file={}/disk.img,format=raw,if=virtio,cache=unsafe", folder.path().display());
-        let host = Self { vm: Vm::boot_on(MACHINE, &drive), _folder: folder };
+        let host = Self { vm: Vm::boot_on(MACHINE, &drive), folder };
         host.run(&format!("NODE_RIGHTS={} SERVICE_RIGHTS={}", rights(NODE_UNIT), rights(SERVICE_UNIT)));
         host.run("mkdir /host && mount -t ext4 /dev/vda /host && . /host/host.sh");
         host.run("start_service; start_node 0 --bootstrap; start_node 1; start_node 2");
         host.await_health();
         host
+    }
+
+    pub fn disk(&self) -> std::path::PathBuf {
+        self.folder.path().join("disk.img")
     }
 
     #[track_caller]

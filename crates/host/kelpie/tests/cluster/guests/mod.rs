@@ -5,6 +5,7 @@ mod devices;
 mod files;
 mod halted;
 pub mod host;
+mod luks;
 mod machines;
 mod memory;
 mod migration;
