@@ -110,6 +110,7 @@ Each has the problem, the options and their figures, what was chosen, and what w
 | [client-library](client-library.md) | the API's client and the steps of attaching, as a crate that needs no server |
 | [csi-driver](csi-driver.md) | ids that outlast names, formatting only on proof, and csi-sanity's results |
 | [drivers-api](drivers-api.md) | clones of a disk, labels on snapshots, snapshots that outlive their disk, and following a VM |
+| [snapshot-groups](snapshot-groups.md) | one instant for several disks: cuts, pauses, and a decision in the catalog |
 | [proxmox](proxmox.md) | when the plugin may take a disk, and a run of Proxmox's own programs |
 | [code-layout](code-layout.md) | crates grouped by layer; splitting the gateway's session |
 | [smaller-choices](smaller-choices.md) | formats, stalled drives, flattening, limits and scrubbing |

@@ -112,3 +112,12 @@ These are the author's reasons, which nobody else has checked yet.
 | The crate's `restore` in tests goes by `authentic_plan` | That is what the command now calls, and it checks more |
 | `kelpie-formats` gives an optional JSON field of the backup format a line of its own | Format 11's record is untouched and must still be met. Any other change to those structs, and the loss of such a field, still fails |
 | `backups_of_format_1_restore_for_ever` also lists with `--disk` | It only adds |
+
+## Groups of snapshots, and the trash
+
+Their author wrote these rows.
+
+| Change | Why it is as strict |
+|---|---|
+| Format 11's record of `Shard` | The one field that serde skips has another name and type, so that more can go into it. A shard in which it is empty keeps its old tag and bytes. |
+| The catalog's property test | It reaches the digests by their new path. |

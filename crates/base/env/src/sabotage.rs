@@ -66,6 +66,8 @@ pub enum Rule {
     ReviveUrls,
     /// A ticket that was taken for a disk's old name still works after a rename.
     KeepTicketsAcrossRename,
+    /// A group's snapshots are taken with no pause, whatever has been written since their cuts.
+    IgnoreCuts,
     /// Recovery runs flat out, on the same lane as guests.
     UnpacedRecovery,
     /// Heartbeats queue behind data.

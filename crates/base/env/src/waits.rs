@@ -41,6 +41,8 @@ pub enum Wait {
     Holders,
     /// For this node to get the disk's log.
     Takeover,
+    /// For the other disks of a group of snapshots to reach the same instant.
+    GroupSnapshot,
     /// Work on the node's own thread, and any wait without a label.
     Other,
 }

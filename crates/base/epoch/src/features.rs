@@ -27,6 +27,8 @@ pub enum Feature {
     StampedSegments,
     /// Labels on snapshots and on disks that are being made, clones of a disk, and a deleted disk that keeps its snapshots.
     Provisioning,
+    /// Snapshots of several disks at one instant: their pending form, and the catalog's decisions on them.
+    SnapshotGroups,
     /// Disks whose ids say that they are striped, and the catalog's record that hands such an id out.
     StripedDisks,
     /// Every keeper that may have been restored asks a writer's other keepers before it gives up a log.
@@ -40,6 +42,7 @@ impl Feature {
     pub const fn format(self) -> u32 {
         match self {
             Self::RuleOfATenth => 12,
+            Self::SnapshotGroups => 12,
             Self::BlockRuns => 12,
             Self::StampedSegments => 12,
             Self::Provisioning => 12,

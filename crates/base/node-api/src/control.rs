@@ -340,6 +340,12 @@ pub enum Refusal {
     BadSearch { why: String },
     #[error("nothing was done to the device at node {node}: {why}")]
     Device { node: String, why: String },
+    #[error("a group of snapshots has 1 to {} disks, and each only once", crate::GROUP_SIZE_MAX)]
+    BadGroup,
+    #[error(
+        "no snapshot was taken, since a disk's node was too slow or failed while the others' guests waited; repeat the command"
+    )]
+    Interrupted,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema, thiserror::Error)]
@@ -414,6 +420,8 @@ pub trait Control: 'static {
         ticket: Ticket,
         prefix: Option<&str>,
     ) -> Result<(), Error>;
+    /// Takes all of the snapshots, at one instant, or none.
+    async fn create_snapshots(&self, group: crate::SnapshotGroup) -> Result<(), Error>;
     /// Grants an export, unless the command is a detach.
     async fn reserve(
         &self,

@@ -12,6 +12,7 @@ mod control;
 mod devices;
 mod diff;
 mod drives;
+mod group;
 mod history;
 mod listing;
 mod load;
@@ -36,6 +37,7 @@ pub use devices::{
 };
 pub use diff::{ChangedRange, DiffPage};
 pub use drives::{DriveAction, DriveCommand, DriveState, DriveStatus, NodeDrives};
+pub use group::{GROUP_SIZE_MAX, GroupMember, SnapshotGroup, check_group};
 pub use history::{Event, EventKind, Events, TrafficSample};
 pub use listing::{
     DELETED_LABEL, DiskFilter, DiskUsage, FoundSnapshot, LABEL_BYTES_MAX, LABELS_MAX, Labels,

@@ -326,6 +326,11 @@ pub struct NodeMetrics {
     /// How often a disk has moved between the gateway's threads.
     #[serde(default)]
     pub relocations: u64,
+    /// Groups of snapshots that were asked of this node and taken, and those that a slow or failed node interrupted.
+    #[serde(default)]
+    pub groups_made: u64,
+    #[serde(default)]
+    pub groups_interrupted: u64,
     /// Times that a holder was late with a staged write, and a stand-in was asked.
     pub hedged_stagings: u64,
     /// Writes that waited for write-back to make room in memory.

@@ -4,6 +4,7 @@ mod block;
 pub mod codec;
 mod coverage;
 mod era;
+mod group;
 mod ids;
 mod layout;
 mod mask;
@@ -16,6 +17,7 @@ pub use block::{
 };
 pub use coverage::Coverage;
 pub use era::{EpochId, Era, EraId, Eras, FORCED_LEAP, History, Lineage, Provenance};
+pub use group::Group;
 pub use ids::{
     Branch, ClusterId, DiskId, Incarnation, Life, LogId, NodeId, ObjectId, Origin, Partition, Position, Slot,
 };

@@ -67,7 +67,12 @@ impl Catalog {
         }
     }
 
-    async fn change(&self, disk: DiskId, change: Change, deadline: Instant) -> Result<(), Unanswered> {
+    pub(crate) async fn change(
+        &self,
+        disk: DiskId,
+        change: Change,
+        deadline: Instant,
+    ) -> Result<(), Unanswered> {
         match self.ask(shard_of_disk(disk), Query::Change(change), deadline).await? {
             Answer::Changed => Ok(()),
             _ => Err(MISMATCH),

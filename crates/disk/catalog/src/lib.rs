@@ -6,6 +6,7 @@
 
 mod client;
 mod clones;
+mod groups;
 mod messages;
 mod owner;
 mod rename;
@@ -23,7 +24,7 @@ use kelpie_types::{LogId, Map, Set};
 pub use messages::{Fate, Link, Listed, Listing, claim_of};
 pub use rename::PreparedRename;
 use shard::Shard;
-pub use shard::{Chore, Recalled, SnapshotDigest, is_among};
+pub use shard::{Chore, GroupFate, Recalled, SnapshotDigest, is_among};
 
 pub const SHARDS: u64 = 16;
 

@@ -9,7 +9,7 @@ use kelpie_peers::{Call, Handling, Kind};
 use kelpie_types::{Branch, DiskId, DiskLayout, LogId, Position, codec};
 use serde::{Deserialize, Serialize};
 
-use crate::shard::{SnapshotDigest, Term};
+use crate::shard::{GroupChange, GroupFate, SnapshotDigest, Term};
 
 /// Far more than any query with valid names takes, and far less than a log record may.
 const QUERY_SIZE_MAX: usize = 2 << 10;
@@ -46,6 +46,9 @@ impl Call for Request {
                 NamingChange::BeginRename { to: name, .. } | NamingChange::Link { name, .. },
             )) => check_name(name).is_ok(),
             Some(Change::Naming(NamingChange::LabelDraft { labels, .. })) => check_new_labels(labels).is_ok(),
+            Some(Change::Group(GroupChange::Commit { group, disks, .. })) => {
+                disks.first() == Some(&group.leader)
+            }
             _ => true,
         };
         is_valid && codec::size(&self.query) <= QUERY_SIZE_MAX
@@ -221,6 +224,11 @@ pub(crate) enum Change {
         room: u64,
     },
     ReserveAs(Draft, DiskLayout),
+    Group(GroupChange),
+    /// Each of its disks knows that it was made.
+    ForgetGroup {
+        attempt: u64,
+    },
 }
 
 impl Change {
@@ -230,12 +238,14 @@ impl Change {
         match self {
             Self::Reserve(_)
             | Self::ReserveAs(..)
+            | Self::Group(GroupChange::Commit { .. })
             | Self::Naming(BeginRename { .. } | Link { .. } | Label { .. } | LabelDraft { .. }) => {
                 Claim::Grow
             }
             Self::Refuse { .. }
             | Self::Relist { .. }
             | Self::RelistWithSnapshots { .. }
+            | Self::Group(GroupChange::Refuse(_))
             | Self::Naming(EndRename { .. }) => Claim::Note,
             Self::Publish { .. }
             | Self::Abandon(_)
@@ -250,6 +260,8 @@ impl Change {
             | Self::Update { .. }
             | Self::UpdateWithSnapshots { .. }
             | Self::Branched { .. }
+            | Self::Group(GroupChange::CallOff(_))
+            | Self::ForgetGroup { .. }
             | Self::Naming(Unlink { .. } | Unlinked { .. } | Disown(_)) => Claim::Free,
         }
     }
@@ -325,6 +337,7 @@ pub(crate) enum Answer {
     Named(Result<bool, Error>),
     Renamed(Vec<(String, Link)>),
     Names(Vec<(String, DiskId)>),
+    Group(GroupFate),
 }
 
 /// What a name stands for.

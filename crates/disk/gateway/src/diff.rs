@@ -62,7 +62,8 @@ impl Comparison {
         let deadline = gateway.rt().now() + PATIENCE;
         loop {
             // Both come from one description, and so from one history of the disk.
-            let description = gateway.describe(url.disk, Settle::No, deadline).await?;
+            let has_old = |meta: &kelpie_inode::Meta| old.is_none_or(|old| meta.snapshot(old).is_some());
+            let description = gateway.describe_snapshots(url.disk, has_old, deadline).await?;
             let find = |name: &str| description.meta.snapshot(name).cloned().ok_or(Refusal::NoSuchSnapshot);
             let (old, new) = (old.map(find).transpose()?, find(name)?);
             if new.id() != *id {

@@ -58,6 +58,7 @@ pub use audit::{Judgement, garbage};
 pub use background::chores::listing_of;
 pub use balancing::Balancing;
 pub use commands::claims::claim_of;
+pub use commands::group::GroupPart;
 pub use common::Common;
 use disk::Disk;
 pub use handle::Handle;
@@ -69,7 +70,7 @@ use kelpie_log::Logs;
 use kelpie_node_api::{DiskLoad, DiskRef, DiskSummary, NodeMetrics, ReservedExport, Traffic};
 use kelpie_peers::Peers;
 use kelpie_types::DiskId;
-pub use messages::{Description, ReservationOutcome, Settle};
+pub use messages::{Cut, Description, ReservationOutcome, Settle};
 pub use sharding::{Pin, SHARDS_MAX, Sharding};
 pub use url::Url;
 

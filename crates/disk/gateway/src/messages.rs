@@ -5,7 +5,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use kelpie_inode::{Action, Meta, Reservation};
-use kelpie_node_api::Refusal;
+use kelpie_node_api::{Error, Refusal};
 use kelpie_peers::{Call, Handling, Kind};
 use kelpie_types::{DiskId, NodeId, Position, Slot};
 use serde::{Deserialize, Serialize};
@@ -45,6 +45,29 @@ pub(crate) enum Command {
     FlattenUnlessRenamed {
         seen: u64,
     },
+    /// The action is an [`Action::GroupSnapshot`].
+    Group {
+        seen: u64,
+        action: Action,
+        step: GroupStep,
+    },
+}
+
+/// What each disk of a group of snapshots is asked, in this order.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub(crate) enum GroupStep {
+    /// All that may take long, while no guest waits.
+    Check,
+    Pause,
+    Take(Cut),
+}
+
+/// How far a disk's log had got when it was paused.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub struct Cut {
+    /// A writer that had been replaced unawares may have missed writes, and positions repeat.
+    pub(crate) session: u64,
+    pub(crate) position: Position,
 }
 
 /// Whether a disk is to make a checkpoint before it is described.
@@ -70,6 +93,7 @@ pub(crate) enum Reply {
     Reservation(Box<ReservationOutcome>),
     Counted(u64),
     RolledBackAt(Position),
+    Paused(Cut),
 }
 
 /// A disk's reservation on either side of a command, which may have changed nothing.
@@ -86,7 +110,14 @@ impl Call for Request {
     type Reply = Option<Reply>;
 
     fn is_well_formed(&self) -> bool {
-        !matches!(&self.command, Command::Act { action, .. } if !action.is_well_formed() || action.is_of_format_9())
+        let is_of_group = |action: &Action| matches!(action, Action::GroupSnapshot { .. });
+        match &self.command {
+            Command::Act { action, .. } => {
+                action.is_well_formed() && !action.is_of_format_9() && !is_of_group(action)
+            }
+            Command::Group { action, .. } => action.is_well_formed() && is_of_group(action),
+            _ => true,
+        }
     }
 }
 
@@ -107,6 +138,10 @@ pub struct Description {
 }
 
 impl Description {
+    pub(crate) fn unless_gone(self) -> Result<Self, Error> {
+        if self.meta.is_gone() { Err(Refusal::NoSuchDisk.into()) } else { Ok(self) }
+    }
+
     /// The same, less the snapshots that are only in the log so far.
     pub fn stored(mut self) -> Meta {
         Rc::make_mut(&mut self.meta.snapshots).retain(|snapshot| snapshot.position <= self.settled);

@@ -105,9 +105,13 @@ fn call_behind(wait: Wait) -> Option<Kind> {
         Wait::Confirmation => Some(Kind::Confirm),
         Wait::Staging => Some(Kind::Stage),
         Wait::Holders | Wait::PartialBlock => Some(Kind::Read),
-        Wait::Queued | Wait::Limits | Wait::Overlap | Wait::DirtyMemory | Wait::Takeover | Wait::Other => {
-            None
-        }
+        Wait::Queued
+        | Wait::Limits
+        | Wait::Overlap
+        | Wait::DirtyMemory
+        | Wait::Takeover
+        | Wait::GroupSnapshot
+        | Wait::Other => None,
     }
 }
 

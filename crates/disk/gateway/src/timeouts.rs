@@ -57,6 +57,11 @@ pub const COMMAND_SETTLE: Duration = Duration::from_secs(1);
 /// A snapshot lets the writes that are in the log in part get there whole. But only a block is atomic, and they may be
 /// waiting for room or for holders, which it needn't.
 pub const SNAPSHOT_BARRIER: Duration = Duration::from_secs(1);
+/// The longest that a group of snapshots holds a guest's writes back.
+pub const GROUP_PAUSE_MAX: Duration = Duration::from_millis(500);
+/// How long a snapshot may be pending before its disk asks the catalog, which calls off a group that isn't made yet.
+pub const GROUP_GRACE: Duration = Duration::from_secs(2);
+pub const GROUP_POLL: Duration = Duration::from_millis(20);
 /// How long one command copies for. The caller repeats it until nothing is left.
 pub const FLATTEN_STEP: Duration = Duration::from_secs(1);
 pub const FLATTEN_RETRY: Duration = Duration::from_millis(500);

@@ -121,7 +121,8 @@ impl Gateway {
         name: Option<&str>,
         deadline: Instant,
     ) -> Result<Target, Error> {
-        let meta = self.describe(disk, Settle::No, deadline).await?.meta;
+        let has_it = |meta: &Meta| name.is_none_or(|name| meta.snapshot(name).is_some());
+        let meta = self.describe_snapshots(disk, has_it, deadline).await?.meta;
         let snapshot = match name {
             Some(name) if meta.is_receiving(name) => return Ok(Target::Incoming { name: name.into() }),
             Some(name) => meta.snapshot(name).ok_or(Refusal::NoSuchSnapshot)?,

@@ -26,6 +26,9 @@ impl Action {
             Self::LabelledSnapshot { name, labels, .. } => {
                 check_name(name).is_ok() && !labels.is_empty() && check_new_labels(labels).is_ok()
             }
+            Self::GroupSnapshot { name, labels, .. } => {
+                check_name(name).and(check_new_labels(labels)).is_ok()
+            }
             Self::Reservation(change) => change.is_well_formed(),
             Self::Mirror(change) => change.check_fields().is_ok(),
             Self::Refused { intent } => intent.len() <= INTENT_SIZE_MAX,
@@ -45,10 +48,12 @@ impl Meta {
     /// Whether the action could have been vetted against this state. Its ticket is not looked at.
     pub(crate) fn allows(&self, action: &Action) -> bool {
         match action {
+            _ if self.awaits_group(action) => false,
             Action::Resize { size } => *size >= self.size,
-            Action::Snapshot { name, .. } | Action::LabelledSnapshot { name, .. } => {
+            _ if let Some(name) = action.new_snapshot_name() => {
                 !self.deleted && self.snapshot(name).is_none()
             }
+            &Action::EndGroup { attempt, .. } => self.is_pending(attempt),
             Action::HoldPresent { .. } => !self.deleted,
             Action::Rollback { name } => !self.deleted && self.snapshot(name).is_some(),
             // The writer of a stopped disk logs it without knowing the state.

@@ -20,7 +20,9 @@ impl Meta {
             bounds.checkpoint_bytes / LABELS_SHARE,
         );
         match action {
-            Action::LabelledSnapshot { labels, .. } if labelled() + codec::size(labels) > limit => {
+            Action::LabelledSnapshot { labels, .. } | Action::GroupSnapshot { labels, .. }
+                if !labels.is_empty() && labelled() + codec::size(labels) > limit =>
+            {
                 Some((Bound::Snapshots, Refusal::TooManySnapshotLabels { limit: limit as u64 }))
             }
             _ if action.takes_snapshot() && self.snapshots.len() >= bounds.snapshots => {

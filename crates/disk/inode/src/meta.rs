@@ -9,8 +9,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::reservation::format_9::{self, OldDevices};
 use crate::{
-    Action, Ancestry, Branches, Guests, Inode, Leap, LostHolds, Mirror, Op, Reservation, ReservationChange,
-    Snapshot, SnapshotList, Visibility,
+    Action, Ancestry, Branches, Guests, Inode, Leap, LostHolds, Mirror, Op, Pending, Reservation,
+    ReservationChange, Snapshot, SnapshotList, Visibility,
 };
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -246,7 +246,7 @@ impl Meta {
 
     /// Whether it must not be left without a writer.
     pub fn has_chores(&self) -> bool {
-        self.has_news() || self.may_lack_holds()
+        self.has_news() || self.may_lack_holds() || self.pending_groups().next().is_some()
     }
 
     /// Judges a command against this state. `ticket` and `seen` are as for [`Recent`].
@@ -258,10 +258,15 @@ impl Meta {
             Action::Release { .. } if self.is_dead() => return Ok(Verdict::AlreadyDone),
             // Even with no hold to lift, it must go on record to stop one that is still on its way.
             Action::Release { .. } | Action::Listed(_) => return Ok(Verdict::Append),
+            &Action::EndGroup { attempt, .. } => {
+                return Ok(if self.is_pending(attempt) { Verdict::Append } else { Verdict::AlreadyDone });
+            }
             _ if novelty == Novelty::Repeat => return Ok(Verdict::AlreadyDone),
             _ if action.holder().is_some_and(|clone| self.snapshot_held_for(clone).is_some()) => {
                 return Ok(Verdict::AlreadyDone);
             }
+            // Only another group gets this, since its guests are waiting. Any other command waits.
+            _ if self.awaits_group(action) => return Err(Refusal::Superseded),
             _ if self.is_gone() => return Err(Refusal::NoSuchDisk),
             // For those who give a VM's disk up, it has gone.
             Action::Reservation(ReservationChange::Detach { .. }) | Action::Relay(_) if self.deleted => {
@@ -280,6 +285,10 @@ impl Meta {
             Action::Relay(record) => return self.vet_relay(record),
             Action::Resize { size } if *size < self.size => {
                 return Err(Refusal::WouldShrink { size: self.size });
+            }
+            // Its ticket would have shown a repeat, unless it was made up.
+            Action::GroupSnapshot { group, .. } if self.is_pending(group.attempt) => {
+                return Err(Refusal::Superseded);
             }
             _ if action.new_snapshot_name().is_some_and(|name| exists(name).is_ok()) => {
                 return Err(Refusal::NameTaken);
@@ -397,6 +406,11 @@ impl Meta {
             Action::LabelledSnapshot { name, created, labels } => {
                 self.take_snapshot(name, position, *created, Visibility::Labelled(labels.clone().into()));
             }
+            &Action::GroupSnapshot { ref name, created, ref labels, group } => {
+                let pending = Pending { group, labels: labels.clone() };
+                self.take_snapshot(name, position, created, Visibility::Pending(pending.into()));
+            }
+            &Action::EndGroup { attempt, is_made } => self.end_group(attempt, is_made),
             &Action::HoldPresent { clone, created } => {
                 self.take_snapshot("", position, created, Visibility::Hidden);
                 self.hold_snapshot(position, clone);

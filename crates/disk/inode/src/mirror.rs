@@ -98,6 +98,7 @@ impl Meta {
             Action::Resize { .. }
             | Action::Reservation(_)
             | Action::LabelledSnapshot { .. }
+            | Action::GroupSnapshot { .. }
             | Action::HoldPresent { .. } => Err(Refusal::IsMirror),
             _ => Ok(()),
         }

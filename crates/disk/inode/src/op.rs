@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 use kelpie_node_api::{Labels, Limits};
-use kelpie_types::{BLOCK_SIZE, Branch, DiskId, Life, NodeId, ObjectId, Origin, Position, Slot};
+use kelpie_types::{BLOCK_SIZE, Branch, DiskId, Group, Life, NodeId, ObjectId, Origin, Position, Slot};
 use serde::{Deserialize, Serialize};
 
 use crate::reservation::format_9::{ChangeV9, DeviceRecordV9};
@@ -149,6 +149,18 @@ pub enum Action {
     },
     /// Ends the live inode. The disk is gone once its snapshots have been deleted too.
     DeleteKeepingSnapshots,
+    /// A snapshot that stays pending until its group ends.
+    GroupSnapshot {
+        name: String,
+        created: u64,
+        labels: Labels,
+        group: Group,
+    },
+    /// Shows or deletes the pending snapshot of this attempt.
+    EndGroup {
+        attempt: u64,
+        is_made: bool,
+    },
 }
 
 /// One record, decoded.
@@ -233,7 +245,9 @@ impl Action {
 
     pub fn new_snapshot_name(&self) -> Option<&str> {
         match self {
-            Self::Snapshot { name, .. } | Self::LabelledSnapshot { name, .. } => Some(name),
+            Self::Snapshot { name, .. }
+            | Self::LabelledSnapshot { name, .. }
+            | Self::GroupSnapshot { name, .. } => Some(name),
             _ => None,
         }
     }
@@ -270,7 +284,7 @@ impl Action {
     pub fn refusal(&self) -> Self {
         let intent = match self {
             Self::Resize { size } => format!("resize {size}"),
-            Self::Snapshot { name, .. } | Self::LabelledSnapshot { name, .. } => format!("create @{name}"),
+            _ if let Some(name) = self.new_snapshot_name() => format!("create @{name}"),
             Self::Rollback { name } => format!("rollback @{name}"),
             Self::Reservation(ReservationChange::Attach(it)) => format!("attach {} {}", it.node, it.force),
             Self::Reservation(ReservationChange::Migrate { to, .. }) => format!("migrate {to}"),
@@ -288,6 +302,7 @@ impl Action {
         match self {
             Self::Snapshot { name, .. }
             | Self::LabelledSnapshot { name, .. }
+            | Self::GroupSnapshot { name, .. }
             | Self::DeleteSnapshot { name } => Some(format!("@{name}")),
             Self::Hold { clone, .. } | Self::HoldPresent { clone, .. } | Self::Release { clone } => {
                 Some(clone.to_string())
@@ -309,6 +324,7 @@ impl Action {
             | Self::RecoverHold { .. }
             | Self::HoldsRecovered
             | Self::StoreInode
+            | Self::EndGroup { .. }
             | Self::DeviceV9(_)
             | Self::Relay(_) => None,
         }

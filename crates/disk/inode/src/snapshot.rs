@@ -8,7 +8,7 @@ use kelpie_node_api::{Labels, SnapshotInfo};
 use kelpie_types::{DiskId, Map, ObjectId, Position};
 use serde::{Deserialize, Serialize};
 
-use crate::{Ancestry, Meta};
+use crate::{Ancestry, Meta, Pending};
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Snapshot {
@@ -35,6 +35,8 @@ pub enum Visibility {
     /// Deleted, and living on for its holds.
     Hidden,
     Labelled(Rc<Labels>),
+    /// It is kept like any other, and can't be seen until its group is known to have been made.
+    Pending(Rc<Pending>),
 }
 
 impl Snapshot {
@@ -52,7 +54,12 @@ impl Snapshot {
     }
 
     pub fn labels(&self) -> Option<&Labels> {
-        if let Visibility::Labelled(labels) = &self.visibility { Some(labels) } else { None }
+        match &self.visibility {
+            Visibility::Labelled(labels) => Some(labels),
+            // The catalog must be able to find it from the moment that its group is made.
+            Visibility::Pending(pending) => Some(&pending.labels).filter(|labels| !labels.is_empty()),
+            Visibility::Visible | Visibility::Hidden => None,
+        }
     }
 
     pub fn info(&self) -> SnapshotInfo {
@@ -70,7 +77,7 @@ impl Snapshot {
 
 impl Meta {
     pub fn visible_snapshots(&self) -> impl DoubleEndedIterator<Item = &Snapshot> {
-        self.snapshots.iter().filter(|snapshot| !snapshot.is_hidden())
+        self.snapshots.iter().filter(|snapshot| !snapshot.is_hidden() && snapshot.group().is_none())
     }
 
     pub fn snapshot(&self, name: &str) -> Option<&Snapshot> {

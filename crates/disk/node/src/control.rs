@@ -56,6 +56,10 @@ impl Control for Node {
         self.parts.disks.execute(name, command, ticket, prefix).await
     }
 
+    async fn create_snapshots(&self, group: kelpie_node_api::SnapshotGroup) -> Result<(), Error> {
+        self.parts.disks.create_snapshots(group).await
+    }
+
     async fn reserve_for(
         &self,
         name: &str,
@@ -172,7 +176,9 @@ impl Control for Node {
     }
 
     async fn metrics(&self) -> NodeMetrics {
-        self.parts.reporter.metrics().await
+        let groups = &self.parts.disks.groups;
+        let (groups_made, groups_interrupted) = (groups.made.get(), groups.interrupted.get());
+        NodeMetrics { groups_made, groups_interrupted, ..self.parts.reporter.metrics().await }
     }
 }
 

@@ -18,6 +18,7 @@ const WAITS = {
   confirmation: "keepers to confirm its gateway",
   holders: "holders to serve reads",
   takeover: "its gateway to get its log",
+  group_snapshot: "a snapshot of several disks",
   other: "work in its gateway",
 };
 

@@ -34,6 +34,7 @@ const NAME_OR_LABEL: Held = CATALOG_ENTRY;
 
 const SNAPSHOT: Held = (BOUNDS, "(`snapshots`)");
 const CLONE: Held = (BOUNDS, "(`clones`)");
+const GROUP: Held = (BOUNDS, "Groups of snapshots whose disks have yet to hear");
 const COMMAND_RECORD: Held = (BOUNDS, "(`pending_commands`)");
 const ATTACHMENT_RECORD: Held = (BOUNDS, "(`pending_attachments`)");
 const SOCKET_CONNECTION: Held = (BOUNDS, "NBD connections to a VM's own socket");
@@ -76,6 +77,7 @@ const BESIDES: &[(&str, &[Held])] = &[
     ("POST /v1/disks/{name}/url", &[URL, NBD_CONNECTION, ATTACHMENT_RECORD, REQUEST, CACHE, SPACE]),
     ("POST /v1/exports/{export}/transfer", &[TRANSFER, ATTACHMENT_RECORD, CACHE, SPACE]),
     ("POST /v1/node/arrivals", A_VMS),
+    ("POST /v1/snapshots", &[COMMAND_RECORD, SNAPSHOT, GROUP, NAME_OR_LABEL, SPACE]),
     ("DiskCommand clone", &[CATALOG_ENTRY, CLONE]),
     ("DiskCommand create", &[CATALOG_ENTRY]),
     ("DiskCommand create_labelled_snapshot", &[SNAPSHOT, NAME_OR_LABEL, SPACE]),

@@ -101,6 +101,23 @@ fn a_prefix_holds_against_a_ticket_that_is_edited_to_name_another_disk() {
 }
 
 #[test]
+fn a_prefix_holds_for_every_disk_of_a_group() {
+    let (_node, _server, operator) = start();
+    let tenant = issue(&operator, json!({"name": "a", "role": "disk-manager", "prefix": "a-"}));
+    let [own, other] = ["a-1", "b-1"].map(|disk| {
+        assert_eq!(command(&operator, &operator, disk, "commands", json!({"create": {"size": 512}})), 200);
+        let ticket = operator.call("POST", &format!("/v1/disks/{disk}/ticket"), "").1;
+        json!({"disk": disk, "snapshot": "s", "ticket": serde_json::from_str::<Value>(&ticket).unwrap()})
+    });
+    let mut disguised = other.clone();
+    disguised["disk"] = "a-2".into();
+    for (second, status) in [(other, 403), (disguised, 404)] {
+        let body = json!({"snapshots": [own, second]}).to_string();
+        assert_eq!(tenant.call("POST", "/v1/snapshots", &body).0, status);
+    }
+}
+
+#[test]
 fn a_vm_host_reserves_and_releases_only_at_its_own_node() {
     let (_node, _server, operator) = start();
     let host = issue(&operator, json!({"name": "n1", "role": "vm-host"}));

@@ -9,6 +9,7 @@ pub mod branches;
 mod check;
 pub mod epochs;
 pub mod fences;
+pub mod groups;
 pub mod histories;
 pub mod laps;
 pub mod last_frames;

@@ -172,6 +172,16 @@ fn salvages_need_their_rules() {
 }
 
 #[test]
+fn a_group_of_snapshots_is_one_instant_of_all_its_disks_or_none() {
+    holds(kelpie_model::groups::SUITE);
+}
+
+#[test]
+fn groups_need_their_rules() {
+    needs_its_rules(kelpie_model::groups::SUITE);
+}
+
+#[test]
 fn staged_writes_are_safe() {
     holds(STAGING);
 }

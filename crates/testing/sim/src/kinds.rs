@@ -12,6 +12,7 @@ pub enum Kind {
     Fleet,
     Restores,
     Drivers,
+    Groups,
 }
 
 impl Kind {
@@ -30,5 +31,6 @@ pub const SWEEP: &[(Kind, u64)] = &[
     (Kind::Chores, 256),
     (Kind::Resumes, 128),
     (Kind::Drivers, 128),
+    (Kind::Groups, 64),
     (Kind::Plain, 5376),
 ];

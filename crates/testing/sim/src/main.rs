@@ -88,11 +88,16 @@ struct Additions {
     /// Also clone disks that are in use, label snapshots, and delete disks while their snapshots stay.
     #[arg(long)]
     drivers: bool,
+    // Finds faults in commands on several disks. Off so that a plain seed keeps its schedule; the sweep has some seeds
+    // with it. Turn it on after a change to snapshots or deletes. See `journal/snapshot-groups.md`.
+    /// Add a VM with several disks, whose snapshots are taken in groups.
+    #[arg(long)]
+    groups: bool,
 }
 
 impl Additions {
     fn kind(self) -> Kind {
-        let Self { fill, chores, resumes, runs, fleet, restores, drivers } = self;
+        let Self { fill, chores, resumes, runs, fleet, restores, drivers, groups } = self;
         let flags = [
             (fill, Kind::Fill),
             (chores, Kind::Chores),
@@ -101,6 +106,7 @@ impl Additions {
             (fleet, Kind::Fleet),
             (restores, Kind::Restores),
             (drivers, Kind::Drivers),
+            (groups, Kind::Groups),
         ];
         flags.into_iter().find_map(|(is_given, kind)| is_given.then_some(kind)).unwrap_or(Kind::Plain)
     }

@@ -57,6 +57,11 @@ impl Control for Pretend {
         })
     }
 
+    /// Groups are tested on real nodes.
+    async fn create_snapshots(&self, _: kelpie_node_api::SnapshotGroup) -> Result<(), Error> {
+        Err(Refusal::Interrupted.into())
+    }
+
     /// It has no gateways to keep a reservation. Those are tested on real nodes.
     async fn reserve_for(
         &self,

@@ -3,6 +3,7 @@
 //! A disk goes `Creating` → `Listed` → `Hidden` → `Buried`, or from `Creating` straight to `Buried`.
 //! An id that was handed out and has no entry is dead too.
 
+mod groups;
 mod ids;
 mod naming;
 mod recall;
@@ -15,6 +16,8 @@ mod tests;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
+pub(crate) use groups::GroupChange;
+pub use groups::GroupFate;
 use ids::Ids;
 pub use ids::is_among;
 use kelpie_node_api::{DiskSummary, Error, Refusal};
@@ -47,6 +50,8 @@ pub enum Chore {
     Repeat { disk: DiskId, salvage: u16 },
     /// Take a dead link out of its name's shard.
     Unlink { name: String, link: Link },
+    /// Tell these disks that their group of snapshots was made, then forget it. Its leader is the first.
+    FinishGroup { attempt: u64, disks: Vec<DiskId> },
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
@@ -82,9 +87,16 @@ pub(crate) struct Shard {
     /// The last disks to be buried, each with the ticket that deleted it. Their logs can no longer tell.
     deletions: VecDeque<(DiskId, u64)>,
     naming: naming::Naming,
-    /// `stored.rs` puts them after the rest, if there are any.
+    /// `stored.rs` puts it after the rest, unless it is empty.
     #[serde(skip)]
+    newer: SinceFormat12,
+}
+
+/// It stays empty until the cluster has that format.
+#[derive(Default, PartialEq, Serialize, Deserialize)]
+struct SinceFormat12 {
     digests: snapshots::Digests,
+    groups: groups::MadeGroups,
 }
 
 impl Entry {
@@ -106,7 +118,7 @@ impl Shard {
             removals: Recent::default(),
             deletions: VecDeque::new(),
             naming: naming::Naming::default(),
-            digests: BTreeMap::new(),
+            newer: SinceFormat12::default(),
         }
     }
 
@@ -123,7 +135,8 @@ impl Shard {
         let listed = || self.listed_entries().filter(|&(&disk, _)| !self.naming.is_linked(disk));
         let names_are_of_the_listed = listed().count() == self.names.len()
             && listed().all(|(disk, entry)| self.names.get(&entry.draft.name) == Some(disk));
-        self.ids.is_possible(log) && ids_were_handed_out && names_are_of_the_listed
+        let groups_have_disks = self.newer.groups.values().all(|disks| !disks.is_empty());
+        self.ids.is_possible(log) && groups_have_disks && ids_were_handed_out && names_are_of_the_listed
     }
 
     pub fn answer(&mut self, query: &Query) -> Answer {
@@ -237,6 +250,8 @@ impl Shard {
             }
             Change::Unlist(disk) => self.unlist(disk),
             Change::Naming(ref change) => return Answer::Named(self.change_naming(change)),
+            Change::Group(ref change) => return Answer::Group(self.decide_group(change)),
+            Change::ForgetGroup { attempt } => drop(self.newer.groups.remove(&attempt)),
         }
         Answer::Changed
     }
@@ -371,7 +386,7 @@ impl Shard {
             entry.phase = Phase::Hidden;
             self.give_up_name(disk);
             self.naming.forget(disk);
-            self.digests.remove(&disk);
+            self.newer.digests.remove(&disk);
         }
     }
 
@@ -462,6 +477,6 @@ impl Shard {
                 (Phase::Listed, _) => entry.unconfirmed_since.map(|salvage| Chore::Repeat { disk, salvage }),
                 _ => None,
             });
-        of_entries.chain(self.naming.chores())
+        of_entries.chain(self.naming.chores()).chain(self.group_chores())
     }
 }

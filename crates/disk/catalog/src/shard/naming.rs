@@ -18,7 +18,7 @@ use crate::messages::{Change, Found, Link, NamingChange};
 pub(super) struct Naming {
     /// For the names that hash to this shard. The rest is about this shard's disks.
     links: BTreeMap<String, Link>,
-    commands: Recent,
+    pub(super) commands: Recent,
     /// The ticket of the rename that gave each its present name.
     renamed: BTreeMap<DiskId, u64>,
     /// The renames that have begun, each with its ticket and the new name.

@@ -68,19 +68,19 @@ pub(super) type Digests = BTreeMap<DiskId, SnapshotDigest>;
 
 impl Shard {
     pub(super) fn has_only_snapshots(&self, disk: DiskId) -> bool {
-        self.digests.get(&disk).is_some_and(|digest| digest.are_all_that_is_left)
+        self.newer.digests.get(&disk).is_some_and(|digest| digest.are_all_that_is_left)
     }
 
     /// `room` is how large all the digests may be. A listing can't be refused, so past that it only gets vaguer.
     pub(super) fn note_snapshots(&mut self, disk: DiskId, digest: &SnapshotDigest, room: u64) {
         let had_only_snapshots = self.has_only_snapshots(disk);
-        self.digests.remove(&disk);
+        self.newer.digests.remove(&disk);
         if self.phase(disk) != Some(Phase::Listed) || *digest == SnapshotDigest::NONE {
             return;
         }
-        let fits = (codec::size(&self.digests) + codec::size(digest)) as u64 <= room;
+        let fits = (codec::size(&self.newer.digests) + codec::size(digest)) as u64 <= room;
         let terms = if fits { digest.terms.clone() } else { Terms::Any };
-        self.digests.insert(disk, SnapshotDigest { terms, ..*digest });
+        self.newer.digests.insert(disk, SnapshotDigest { terms, ..*digest });
         if digest.are_all_that_is_left && !had_only_snapshots {
             // It begins as it did, so that the same tokens reach it.
             let stem: String = self.entries[&disk].draft.name.chars().take(STEM_LENGTH_MAX).collect();
@@ -91,7 +91,7 @@ impl Shard {
     /// The listed disks that may have a snapshot with all of these.
     pub(super) fn may_have_snapshots(&self, terms: &[Term], only: Option<DiskId>) -> Vec<(String, DiskId)> {
         let may_have_them = |&(disk, entry): &(&DiskId, &Entry)| {
-            let digest = self.digests.get(disk).unwrap_or(const { &SnapshotDigest::NONE });
+            let digest = self.newer.digests.get(disk).unwrap_or(const { &SnapshotDigest::NONE });
             only.is_none_or(|it| it == *disk) && (entry.unconfirmed_since.is_some() || digest.may_have(terms))
         };
         self.listed_entries()

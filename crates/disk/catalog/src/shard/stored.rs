@@ -10,12 +10,12 @@ use serde::Deserialize;
 
 use super::ids::Ids;
 use super::naming::Naming;
-use super::{Entry, Phase, Shard};
+use super::{Entry, Phase, Shard, SinceFormat12};
 use crate::messages::{Draft, Listing};
 
 /// Format 9 has no tag. It begins with a disk's id, whose first byte is 128 or more.
 const FORMAT: u8 = 10;
-/// The same, and then the digests of snapshots. No disk has one before format 12.
+/// The same, and then a [`SinceFormat12`].
 const FORMAT_WITH_DIGESTS: u8 = 12;
 
 #[derive(Deserialize)]
@@ -55,16 +55,16 @@ impl From<ShardV9> for Shard {
             removals,
             deletions,
             naming: Naming::default(),
-            digests: BTreeMap::new(),
+            newer: SinceFormat12::default(),
         }
     }
 }
 
 impl Shard {
     pub fn encode(&self) -> Bytes {
-        match self.digests.is_empty() {
+        match self.newer == SinceFormat12::default() {
             true => codec::encode(&(FORMAT, self)),
-            false => codec::encode(&(FORMAT_WITH_DIGESTS, self, &self.digests)),
+            false => codec::encode(&(FORMAT_WITH_DIGESTS, self, &self.newer)),
         }
     }
 
@@ -72,7 +72,7 @@ impl Shard {
         match bytes {
             [FORMAT, rest @ ..] => codec::decode(rest),
             [FORMAT_WITH_DIGESTS, rest @ ..] => {
-                codec::decode(rest).map(|(shard, digests)| Self { digests, ..shard })
+                codec::decode(rest).map(|(shard, newer)| Self { newer, ..shard })
             }
             _ => codec::decode::<ShardV9>(bytes).map(Self::from),
         }

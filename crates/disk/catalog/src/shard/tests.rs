@@ -69,10 +69,10 @@ proptest! {
             let before: Vec<_> = disks.iter().map(|&disk| shard.fate(disk)).collect();
             shard.apply(&change);
             prop_assert!(shard.is_possible(LogId(0)));
-            prop_assert_eq!(&Shard::decode(&shard.encode()).unwrap().digests, &shard.digests);
+            prop_assert_eq!(&Shard::decode(&shard.encode()).unwrap().newer.digests, &shard.newer.digests);
             // However little room they had.
             let found = shard.may_have_snapshots(&[Term::new("k", Some("v"))], None);
-            prop_assert!(found.iter().map(|(_, disk)| disk).eq(shard.digests.keys()));
+            prop_assert!(found.iter().map(|(_, disk)| disk).eq(shard.newer.digests.keys()));
             for (&disk, before) in disks.iter().zip(before) {
                 let after = shard.fate(disk);
                 match before {

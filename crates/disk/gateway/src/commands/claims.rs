@@ -22,6 +22,7 @@ pub(crate) fn claim_of_action(action: &Action) -> Claim {
         | Action::DeleteKeepingSnapshots
         | Action::DeleteSnapshot { .. }
         | Action::Release { .. }
+        | Action::EndGroup { .. }
         | Action::Reservation(ReservationChange::Detach { .. }) => Claim::Free,
         // The writer's own. Each follows from an earlier record, and a delete may have to wait for it.
         Action::Flattened
@@ -38,6 +39,7 @@ pub(crate) fn claim_of_action(action: &Action) -> Claim {
         | Action::SetLimits(_)
         | Action::Snapshot { .. }
         | Action::LabelledSnapshot { .. }
+        | Action::GroupSnapshot { .. }
         | Action::Hold { .. }
         | Action::HoldPresent { .. }
         | Action::Mirror(_)

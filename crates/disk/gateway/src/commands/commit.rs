@@ -51,23 +51,25 @@ impl Disk {
         if proposal.needs_preparing_again(assumptions, &session.head(), &session.rt) {
             return Recorded::Unprepared;
         }
-        let &Proposal { ticket, seen, ref action, ref objection } = proposal;
+        let &Proposal { ticket, seen, ref action, ref objection, cut } = proposal;
         if session.head().has_forgotten(ticket, seen, action) {
             return Recorded::Forgotten;
         }
         let user = self.has_client().then(|| peers.me()).or(cut_off).filter(|_| assumptions.needs_vacancy);
         let in_use = user.map(|node| Refusal::InUse { node: peers.view().name_of(node) });
+        let obstacle =
+            in_use.or(cut.is_some_and(|cut| !cut.still_holds(session)).then_some(Refusal::Interrupted));
         let is_about_reservation = matches!(action, Action::Reservation(_));
         let frees = assumptions.needs_vacancy
             || assumptions.ends_transfer
-            || matches!(action, Action::DeleteSnapshot { .. });
+            || matches!(action, Action::DeleteSnapshot { .. } | Action::EndGroup { is_made: false, .. });
         let (verdict, reservation_before) = session.change(|state: &mut DiskState| {
             if let Some(rollback) =
                 state.head().rollback_before(ticket, seen, action).filter(|_| objection.is_none())
             {
                 state.append_action(rollback);
             }
-            let Decision { verdict, record } = proposal.decide(in_use, state.head(), &session.rt);
+            let Decision { verdict, record } = proposal.decide(obstacle, state.head(), &session.rt);
             let before = state.head().reservation.clone();
             let position = record.map(|record| state.append_command(record));
             // Keepers' checkpoints tell what a node's loss would stop, even when the disk has no writer.
@@ -85,6 +87,9 @@ impl Disk {
             self.obey_reservation(session);
         }
         drop(barrier);
+        if let Some(attempt) = action.group_attempt() {
+            self.order.pause.end(session.rt.now(), attempt);
+        }
         Recorded::Decided { verdict, reservation_before }
     }
 }

@@ -4,6 +4,8 @@ use kelpie_env::Rt;
 use kelpie_inode::{Action, Meta, Op, Verdict};
 use kelpie_node_api::Refusal;
 
+use crate::messages::Cut;
+
 /// An operator's action, with its ticket.
 pub(super) struct Proposal {
     pub ticket: u64,
@@ -11,6 +13,8 @@ pub(super) struct Proposal {
     pub action: Action,
     /// A reason to refuse it that the log doesn't show.
     pub objection: Option<Refusal>,
+    /// For a group's snapshot, what the disk must not have changed since.
+    pub cut: Option<Cut>,
 }
 
 /// What the waits for an action were chosen by.
@@ -30,6 +34,10 @@ pub(super) struct Decision {
 }
 
 impl Proposal {
+    pub fn new(ticket: u64, seen: u64, action: Action) -> Self {
+        Self { ticket, seen, action, objection: None, cut: None }
+    }
+
     /// By the log alone.
     pub fn vet(&self, head: &Meta, rt: &Rt) -> Result<Verdict, Refusal> {
         let verdict = head.vet(self.ticket, self.seen, &self.action)?;
@@ -46,20 +54,21 @@ impl Proposal {
     pub fn needs_preparing_again(&self, assumed: Assumptions, head: &Meta, rt: &Rt) -> bool {
         assumed.ends_transfer != head.ends_transfer(&self.action)
             || (!assumed.is_due && self.vet(head, rt) == Ok(Verdict::Append))
+            || (self.cut.is_none() && head.awaits_group(&self.action))
     }
 
-    /// `in_use` is the refusal for a disk that has a client, if the action needs it to have none.
+    /// `obstacle` is a reason to refuse it that holds in this instant, such as a client that the disk has.
     ///
     /// The reason for a refusal may pass, and a copy of the command or an earlier attempt at it may
     /// still be on its way. So a refusal goes on record, and stops every ticket that was taken before it.
-    pub fn decide(&self, in_use: Option<Refusal>, head: &Meta, rt: &Rt) -> Decision {
-        let &Self { ticket, seen, ref action, ref objection } = self;
-        let mut verdict = match (self.vet(head, rt), objection.clone().or(in_use)) {
+    pub fn decide(&self, obstacle: Option<Refusal>, head: &Meta, rt: &Rt) -> Decision {
+        let &Self { ticket, seen, ref action, ref objection, .. } = self;
+        let mut verdict = match (self.vet(head, rt), objection.clone().or(obstacle)) {
             (Ok(Verdict::Append), Some(objection)) => Err(objection),
             (verdict, _) => verdict,
         };
-        // A relay's has no ticket, and its reasons never pass.
-        let has_ticket = !matches!(action, Action::Relay(_));
+        // These have no ticket, and their reasons never pass.
+        let has_ticket = !matches!(action, Action::Relay(_) | Action::EndGroup { .. });
         let was_refused = || head.has_refused(ticket, seen, action);
         let recorded = match verdict {
             Ok(Verdict::Append) if has_ticket && (was_refused() || head.is_called_off(action, seen)) => {

@@ -1,12 +1,13 @@
 //! Management commands, carried out by the disk's writer between guest requests.
 //!
 //! One that changes the disk is an *action*, and has three phases: `prepare` does all the waiting, `decide` is a function
-//! of the head, and `commit` appends and answers. Several disks' actions could all be prepared, and then decided at once.
+//! of the head, and `commit` appends and answers.
 
 pub(crate) mod claims;
 mod commit;
 mod decide;
 mod flatten;
+pub(crate) mod group;
 pub(crate) mod last_rollback;
 mod prepare;
 pub(crate) mod readers;
@@ -68,7 +69,9 @@ impl Gateway {
                 Command::Act { ticket, seen, action, objection, .. } => {
                     let new_size = if let Action::Resize { size } = action { Some(size) } else { None };
                     let objection = objection.map(|boxed| *boxed);
-                    let reply = disk.act(&session, Proposal { ticket, seen, action, objection }).await?;
+                    let reply = disk
+                        .act(&session, Proposal { objection, ..Proposal::new(ticket, seen, action) })
+                        .await?;
                     if let (Reply::Done, Some(size)) = (&reply, new_size) {
                         // This may be a repeat, from before a rollback. A node that misses it learns at its next request.
                         let size = size.min(session.head().size);
@@ -97,6 +100,9 @@ impl Gateway {
                     let why =
                         silent.map(|node| format!("node {node}, where the disk is reserved, doesn't answer"));
                     Ok(why.map_or(Reply::Done, |why| Reply::Refused(Refusal::NotReady { why })))
+                }
+                Command::Group { seen, action, step } => {
+                    Box::pin(disk.take_group_step(&session, seen, action, step)).await
                 }
                 Command::Flatten | Command::FlattenUnlessRenamed { .. } => {
                     disk.flatten(&session).await.map(|()| Reply::Done)
@@ -127,7 +133,7 @@ impl Disk {
         match *command {
             Command::ReconnectOnce { ticket, seen } => {
                 self.defer_to_gateway(session).await?;
-                let proposal = Proposal { ticket, seen, action: Errand::Reconnect.record(), objection: None };
+                let proposal = Proposal::new(ticket, seen, Errand::Reconnect.record());
                 let reply = self.act(session, proposal).await?;
                 Ok(Some(reply).filter(|reply| !matches!(reply, Reply::Done)))
             }

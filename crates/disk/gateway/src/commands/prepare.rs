@@ -31,6 +31,9 @@ impl Disk {
         proposal: &mut Proposal,
     ) -> Result<Prepared<'_>, Deposed> {
         let action = &proposal.action;
+        if proposal.cut.is_none() {
+            session.outlast_groups(action).await?;
+        }
         let ends_transfer = session.head().ends_transfer(action);
         let needs_vacancy = match action {
             _ if action.ends_live_inode() || matches!(action, Action::Mirror(_)) => !ends_transfer,
@@ -44,7 +47,9 @@ impl Disk {
         let deletes = action.deletes_disk()
             || matches!(
                 action,
-                Action::DeleteSnapshot { .. } | Action::Reservation(ReservationChange::Detach { .. })
+                Action::DeleteSnapshot { .. }
+                    | Action::EndGroup { .. }
+                    | Action::Reservation(ReservationChange::Detach { .. })
             );
         if !(deletes && vet() == Ok(Verdict::Append)) {
             let claim = match vet() {

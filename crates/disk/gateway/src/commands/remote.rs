@@ -11,7 +11,12 @@ use crate::snapshot::OpenSnapshot;
 use crate::{Gateway, timeouts};
 
 impl Gateway {
-    async fn command(&self, disk: DiskId, command: Command, deadline: Instant) -> Result<Reply, Error> {
+    pub(super) async fn command(
+        &self,
+        disk: DiskId,
+        command: Command,
+        deadline: Instant,
+    ) -> Result<Reply, Error> {
         let changes = !matches!(command, Command::Describe(_) | Command::CountCommands);
         let delete_ticket = match command {
             // The last snapshot of a deleted disk takes the rest with it.
@@ -74,8 +79,7 @@ impl Gateway {
         settle: Settle,
         deadline: Instant,
     ) -> Result<Description, Error> {
-        let description = self.describe_log(disk, settle, deadline).await?;
-        if description.meta.is_gone() { Err(Refusal::NoSuchDisk.into()) } else { Ok(description) }
+        self.describe_log(disk, settle, deadline).await?.unless_gone()
     }
 
     /// The same, even of a disk that is gone, and whose snapshots live on only for its clones.
@@ -165,7 +169,8 @@ impl Gateway {
     ) -> Result<(Description, Snapshot), Error> {
         let mut settle = Settle::No;
         loop {
-            let description = self.describe_log(disk, settle, deadline).await?;
+            let description =
+                self.describe_past_groups(disk, settle, |meta| find(meta).is_some(), deadline).await?;
             let absence =
                 if description.meta.is_gone() { Refusal::NoSuchDisk } else { Refusal::NoSuchSnapshot };
             let snapshot = find(&description.meta).ok_or(absence)?.clone();

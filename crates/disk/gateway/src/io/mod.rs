@@ -11,6 +11,7 @@ pub(crate) mod image;
 pub(crate) mod line;
 pub(crate) mod meter;
 pub(crate) mod order;
+pub(crate) mod pause;
 pub(crate) mod prefetch;
 pub(crate) mod read;
 pub(crate) mod read_ahead;

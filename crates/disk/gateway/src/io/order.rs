@@ -17,6 +17,8 @@ use bytes::Bytes;
 use kelpie_env::sabotage::{Rule, broken};
 use kelpie_env::{Signal, Wait};
 
+use crate::io::pause::Pause;
+
 #[derive(Default)]
 pub(crate) struct Order {
     queue: RefCell<VecDeque<Queued>>,
@@ -24,6 +26,8 @@ pub(crate) struct Order {
     clients: Cell<u64>,
     /// How many [`Barrier`]s there are.
     barriers: Cell<usize>,
+    /// It counts as a barrier too.
+    pub pause: Pause,
 }
 
 /// Tells one connection's writes from another's.
@@ -199,7 +203,8 @@ impl Turn<'_> {
         let own = self.index_in(&queue);
         let client = queue[own].client;
         let before = queue.range_mut(..own).rfind(|queued| queued.blocks.contains(&first))?;
-        if before.client != client || before.blocks.end != first + 1 || self.order.barriers.get() > 0 {
+        let is_barred = self.order.barriers.get() > 0 || self.order.pause.is_on();
+        if before.client != client || before.blocks.end != first + 1 || is_barred {
             return None;
         }
         let sequel = Rc::new(sequel());

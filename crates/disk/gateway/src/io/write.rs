@@ -299,6 +299,9 @@ impl Client {
             matches!(data, Data::Zeros).then(|| blocks_of(bytes)).filter(|it| !self.uncommitted.touch(it));
         let (passing, is_trim, mut has_waited) = (passing.as_ref(), data.size() == 0, false);
         loop {
+            if self.disk.order.pause.is_on() {
+                Box::pin(self.disk.order.pause.outlast(self.disk.gateway.rt())).await;
+            }
             let session = self.session().await?;
             // Another session's checkpoints know nothing of the pieces, and may have declared them dead.
             if !stager.as_ref().is_some_and(|stager| Rc::ptr_eq(stager, &session)) {

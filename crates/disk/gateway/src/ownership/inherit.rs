@@ -118,10 +118,10 @@ fn lasting_snapshots(steps: &[Step], left: &[Snapshot]) -> BTreeSet<Position> {
     let mut by_name = BTreeMap::new();
     for step in steps {
         match step.op.action() {
-            Some(Action::Snapshot { name, .. } | Action::LabelledSnapshot { name, .. }) => {
+            Some(action) if let Some(name) = action.new_snapshot_name() => {
                 _ = by_name.insert(name, step.position)
             }
-            Some(Action::Rollback { name }) => lasting.extend(by_name.get(name)),
+            Some(Action::Rollback { name }) => lasting.extend(by_name.get(name.as_str())),
             _ => {}
         }
     }

@@ -162,6 +162,7 @@ impl Disk {
         let work = race(Box::pin(session.write_back(&self)), Box::pin(session.sweep(&self.gateway)));
         let ending = race(Box::pin(self.do_chores(&session)), self.until_idle(&session));
         let work = race(work, Box::pin(session.recover_holds(&self.gateway)));
+        let work = race(work, Box::pin(self.settle_groups(&session)));
         let work = race(work, Box::pin(session.merge_layers(&self.gateway)));
         let shortage = join(self.await_log_space(&session), self.abandon_refused_records(&session));
         let work = race(work, Box::pin(shortage.map(drop)));

@@ -62,6 +62,9 @@ impl DiskState {
     }
 
     fn take_in(&mut self, step: Step, now: Instant) {
+        if step.op.serial() != 0 {
+            self.guests_last = step.position;
+        }
         // The source is told that it has ended only once that is committed, as for a command.
         if step.op.serial() != 0 && self.head.next_write_ends_source() {
             self.last_command = step.position;

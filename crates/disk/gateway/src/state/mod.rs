@@ -102,6 +102,8 @@ pub(crate) struct DiskState {
     provisional: Provisional,
     /// The newest record that has changed more than the disk's contents.
     last_command: Position,
+    /// No later record is a guest's write.
+    guests_last: Position,
 
     memory: Memory,
     staged: StagedWrites,
@@ -132,6 +134,7 @@ impl DiskState {
             writer_since: rt.now(),
             tail: Tail::new(base.through, is_shed),
             head: base.meta.ready_for(inherited),
+            guests_last: base.through,
             base: Rc::new(base),
             provisional: Provisional::default(),
             last_command: Position::ZERO,
@@ -178,5 +181,10 @@ impl DiskState {
     /// Once this is committed, so is all that the head says, apart from its root.
     pub fn last_command(&self) -> Position {
         self.last_command
+    }
+
+    /// Whether what a guest reads may differ from what it did at this position.
+    pub fn may_have_changed_since(&self, position: Position) -> bool {
+        self.guests_last.max(self.head.rolled_back) > position
     }
 }

@@ -43,6 +43,9 @@ impl Disks {
                         Chore::Unlink { ref name, link } => {
                             let _ = self.cx.catalog.unlink(name, link, deadline).await;
                         }
+                        Chore::FinishGroup { attempt, ref disks } => {
+                            self.finish_group(attempt, disks, deadline).await
+                        }
                         Chore::Repeat { disk, salvage } => {
                             if self.cx.gateway.repeat_listing(disk, deadline).await.is_ok() {
                                 let _ = self.cx.catalog.note_repeated(disk, salvage, deadline).await;

@@ -2,6 +2,7 @@
 
 mod chores;
 mod create;
+mod groups;
 mod naming;
 mod snapshots;
 
@@ -17,6 +18,7 @@ use kelpie_node_api::{
 use kelpie_types::{BLOCK_SIZE, BLOCKS_PER_OBJECT, DiskId, ObjectId, Slot};
 
 use self::create::Order;
+use self::groups::GroupCounts;
 use crate::durability::nameless::Nameless;
 use crate::health::usage::QUICK_WAIT;
 use crate::wiring::context::Context;
@@ -25,11 +27,12 @@ use crate::wiring::context::Context;
 pub(crate) struct Disks {
     cx: Rc<Context>,
     nameless: Rc<Nameless>,
+    pub groups: GroupCounts,
 }
 
 impl Disks {
     pub fn new(cx: &Rc<Context>, nameless: &Rc<Nameless>) -> Rc<Self> {
-        Rc::new(Self { cx: cx.clone(), nameless: nameless.clone() })
+        Rc::new(Self { cx: cx.clone(), nameless: nameless.clone(), groups: GroupCounts::default() })
     }
 
     pub async fn execute(
@@ -99,8 +102,12 @@ impl Disks {
     }
 
     fn check_can_provision(&self) -> Result<(), Refusal> {
+        self.check_allows(Feature::Provisioning)
+    }
+
+    fn check_allows(&self, feature: Feature) -> Result<(), Refusal> {
         let why = "it needs format 12; run `kelpie cluster upgrade` once every node has this release";
-        let is_allowed = self.cx.peers.view().allows(Feature::Provisioning);
+        let is_allowed = self.cx.peers.view().allows(feature);
         if is_allowed { Ok(()) } else { Err(Refusal::NotReady { why: why.into() }) }
     }
 

@@ -2,7 +2,6 @@
 
 use futures::{StreamExt, stream};
 use kelpie_env::Instant;
-use kelpie_gateway::Settle;
 use kelpie_inode::Snapshot;
 use kelpie_node_api::{Error, FoundSnapshot, Refusal, SnapshotFilter, SnapshotInfo};
 use kelpie_types::DiskId;
@@ -18,7 +17,7 @@ impl Disks {
     }
 
     async fn snapshots_of(&self, disk: DiskId, deadline: Instant) -> Result<Vec<SnapshotInfo>, Error> {
-        let meta = self.cx.gateway.describe(disk, Settle::No, deadline).await?.meta;
+        let meta = self.cx.gateway.describe_snapshots(disk, |_| false, deadline).await?.meta;
         Ok(meta.visible_snapshots().map(Snapshot::info).collect())
     }
 

@@ -4,6 +4,7 @@ mod changes;
 mod devices;
 mod diff;
 mod exchange;
+mod groups;
 mod insight;
 mod reservations;
 mod session;

@@ -70,6 +70,8 @@ impl Display for Page {
             ("checked_bytes_total", m.checked_bytes, "Bytes read from this node's drives for `kelpie check`."),
             ("staged_bytes_total", m.staged_bytes, "Bytes written straight to their holders, past the log."),
             ("relocations_total", m.relocations, "Moves of disks between the gateway's threads."),
+            ("snapshot_groups_total", m.groups_made, "Groups of snapshots that were asked of this node, and taken."),
+            ("snapshot_groups_interrupted_total", m.groups_interrupted, "Tries that a slow or failed node interrupted."),
             ("hedged_stagings_total", m.hedged_stagings, "Times that a stand-in was asked, as a holder was late."),
             ("throttled_writes_total", m.throttled_writes, "Writes that waited for write-back to make room."),
             ("checkpoint_bytes_total", m.checkpoint_bytes, "One copy of the checkpoints and inode pages written."),

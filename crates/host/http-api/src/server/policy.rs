@@ -34,6 +34,7 @@ fn rule(method: &Method, route: &str) -> (&'static [Role], Subject) {
         (false, Ok("/device")) => (&[Role::Mapper], Subject::Disk),
         (false, Ok("/reservation")) => (&[Role::VmHost, Role::DiskManager], Subject::Disk),
         (false, Err("/v1/node/arrivals")) => (&[Role::VmHost, Role::DiskManager], Subject::Harmless),
+        (false, Err("/v1/snapshots")) => (&[Role::DiskManager], Subject::Harmless),
         (false, Ok("/commands" | "/url" | "/check") | Err("/v1/exports/{export}/transfer")) => {
             (&[Role::DiskManager], Subject::Disk)
         }
@@ -126,7 +127,7 @@ pub(super) fn confine(caller: &TokenInfo, prefix: &mut Option<String>) -> bool {
     caller.reaches(prefix.as_deref().unwrap_or_default())
 }
 
-fn check_reaches(caller: &TokenInfo, disk: &str) -> Result<(), Fault> {
+pub(super) fn check_reaches(caller: &TokenInfo, disk: &str) -> Result<(), Fault> {
     if caller.reaches(disk) { Ok(()) } else { Err(confined(caller)) }
 }
 

@@ -37,6 +37,7 @@ impl IntoResponse for Rejection {
                 | Refusal::BadSize { .. }
                 | Refusal::BadLabel { .. }
                 | Refusal::BadOwner
+                | Refusal::BadGroup
                 | Refusal::BadSearch { .. }
                 | Refusal::WrongTicket,
             )

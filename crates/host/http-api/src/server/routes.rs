@@ -15,7 +15,8 @@ use kelpie_client::{About, Fault, LossPreview};
 use kelpie_node_api::{
     CheckOptions, CheckReport, ClusterCommand, Control, DiskCommand, DiskDetails, DiskFilter, DiskSummary,
     DiskUrl, DriveCommand, Error, FoundSnapshot, Grant, Health, Location, NodeDrives, NodeMetrics, Refusal,
-    SnapshotFilter, SnapshotInfo, Space, Stakes, Status, Ticket, TokenInfo, check_export_name, check_name,
+    SnapshotFilter, SnapshotGroup, SnapshotInfo, Space, Stakes, Status, Ticket, TokenInfo, check_export_name,
+    check_name,
 };
 use serde::Deserialize;
 use utoipa::openapi::security::{Http, HttpAuthScheme, SecurityScheme};
@@ -38,7 +39,7 @@ pub(super) type Answer<T> = Result<Json<T>, Rejection>;
     paths(
         ping, about, arrivals::receive, counters, status, administer, stakes, loss_preview, note_loss_preview,
         drives, change_drive, check_leaks, disks, disk, snapshots, find_snapshots, diff::diff, locate,
-        url, ticket, execute, reserve, devices::change_device, check_disk, session::open, metrics::scrape,
+        url, ticket, execute, create_snapshots, reserve, devices::change_device, check_disk, session::open, metrics::scrape,
         tokens::list, tokens::create, tokens::confirm, tokens::revoke, super::dashboard::key,
         insight::space, insight::loads, insight::disk_load,
         insight::events, insight::traffic, insight::disk_metrics
@@ -95,7 +96,7 @@ pub(super) fn routers<N: Control>(link: Arc<Link<N>>, keys: super::ServerKeys) -
         .route("/v1/cluster/check", post(check_leaks::<N>))
         .route("/v1/nodes/{name}/drives", get(drives::<N>).post(change_drive::<N>))
         .route("/v1/disks", get(disks::<N>))
-        .route("/v1/snapshots", get(find_snapshots::<N>))
+        .route("/v1/snapshots", get(find_snapshots::<N>).post(create_snapshots::<N>))
         .route("/v1/disks/{name}", get(disk::<N>))
         .route("/v1/disks/{name}/snapshots", get(snapshots::<N>))
         .route("/v1/disks/{name}/diff", get(diff::diff::<N>))
@@ -410,6 +411,23 @@ async fn execute<N: Control>(
         )
         .await??,
     ))
+}
+
+/// The second step of taking snapshots of several disks: all of one instant, or none.
+#[utoipa::path(post, path = "/v1/snapshots", request_body = SnapshotGroup,
+    responses((status = 200, description = "Done"), (status = "default", body = Failure)))]
+async fn create_snapshots<N: Control>(
+    State(link): Node<N>,
+    Extension(caller): Caller,
+    Body(group): Body<SnapshotGroup>,
+) -> Answer<()> {
+    group.check()?;
+    group.snapshots.iter().try_for_each(|it| policy::check_reaches(&caller, &it.disk))?;
+    // One at a time, since each takes one of the caller's share of the calls.
+    for member in &group.snapshots {
+        check_tickets_disk(&link, &caller, &member.disk, member.ticket).await?;
+    }
+    Ok(Json(link.tell(move |node| async move { node.create_snapshots(group).await }).await??))
 }
 
 /// The second step of reserving a disk for a VM, migrating it or detaching it. A detach answers `null`.

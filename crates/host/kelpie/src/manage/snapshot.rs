@@ -50,10 +50,12 @@ impl SnapshotName {
 
 #[derive(clap::Subcommand)]
 pub enum Command {
-    /// Take a snapshot; the disk's client does not pause
+    /// Take a snapshot, or several disks' at one instant
+    ///
+    /// One disk's client does not pause. Of several, all are taken or none, and their writes wait for a moment.
     Create {
-        #[arg(value_name = "NAME@SNAP")]
-        name: SnapshotName,
+        #[arg(value_name = "NAME@SNAP", required = true)]
+        names: Vec<SnapshotName>,
         #[command(flatten)]
         labels: NewLabels,
     },
@@ -95,14 +97,13 @@ pub enum Command {
 impl Command {
     pub async fn run(self, client: &Client, output: Output) -> Result {
         match self {
-            Self::Create { name, labels } => {
-                let labels = Labels::from(labels);
-                let create = |snapshot| match labels.is_empty() {
-                    true => DiskCommand::CreateSnapshot { snapshot },
-                    false => DiskCommand::CreateLabelledSnapshot { snapshot, labels },
-                };
-                name.change(client, create).await?;
-                output.done(format!("Created {name}."))
+            Self::Create { names, labels } => {
+                let pairs = Vec::from_iter(names.iter().map(|it| (&*it.disk, &*it.snapshot)));
+                client.create_snapshots(&pairs, &Labels::from(labels)).await?;
+                output.done(format!(
+                    "Created {}.",
+                    Vec::from_iter(names.iter().map(|it| it.to_string())).join(", ")
+                ))
             }
             Self::List { name: Some(name), .. } => {
                 output.show(&client.snapshots(&name).await?, |all| list(&name, all))

@@ -22,6 +22,7 @@ mod failures;
 mod formats;
 mod founders;
 mod gateways;
+mod groups;
 mod guests;
 mod harness;
 mod host_limits;

@@ -82,7 +82,7 @@ impl Commands {
         Duration::from_secs(*self.stage.random().pick(&[2, 2, 6, 6, 30]))
     }
 
-    async fn ticket(&self) -> Ticket {
+    pub async fn ticket(&self) -> Ticket {
         self.query(async |node, name| node.ticket(&name).await).await.expect("the name is valid")
     }
 

@@ -3,6 +3,7 @@
 mod bounds;
 mod client;
 mod commands;
+mod groups;
 mod nemesis;
 mod plan;
 mod stage;
@@ -14,8 +15,8 @@ use std::rc::Rc;
 use std::time::Duration;
 
 pub use bounds::scaled_bounds;
-use futures::future::join_all;
-use kelpie_env::{Bound, BoundCounts, Signal};
+use futures::future::{OptionFuture, join, join_all};
+use kelpie_env::{Bound, BoundCounts, Bounds, Signal};
 use kelpie_membership::Release;
 use kelpie_node_api::{CheckOptions, Control};
 use nemesis::{Moment, Moments, Nemesis, Replay};
@@ -26,7 +27,7 @@ use stage::{Phase, Stage};
 use stopwatch::Stopwatch;
 use tenant::Tenant;
 
-use crate::Cluster;
+use crate::{Cluster, Layout};
 
 /// How long the cluster gets for each thing that it owes once the faults have stopped.
 const RECOVERY: Duration = Duration::from_secs(120);
@@ -90,6 +91,14 @@ pub fn run_seed_with_drivers(seed: u64) -> Summary {
     run(seed, Variant::Drivers)
 }
 
+/// The same seed, with one more VM, whose disks are snapshotted in groups.
+///
+/// # Panics
+/// As [`run_seed`] does.
+pub fn run_seed_with_groups(seed: u64) -> Summary {
+    run(seed, Variant::Groups)
+}
+
 /// The same seed's faults, among 12 to 16 nodes.
 ///
 /// # Panics
@@ -107,6 +116,7 @@ enum Variant {
     Runs,
     Fleet,
     Drivers,
+    Groups,
 }
 
 impl Variant {
@@ -119,6 +129,10 @@ impl Variant {
             Self::Runs if seed.is_multiple_of(3) => Plan { runs: true, ..plan.with_filling(seed) },
             Self::Runs => Plan { runs: true, ..plan },
             Self::Drivers => Plan { drivers: true, ..plan },
+            // The lowest limits leave no room for its disks and their snapshots.
+            Self::Groups => {
+                Plan { groups: true, layout: Layout { bounds: Bounds::STANDARD, ..plan.layout }, ..plan }
+            }
             Self::Fleet => Plan::draw_fleet(seed),
             Self::Chores => Plan { chores: plan::draw_chores(seed, plan.layout.nodes), ..plan },
         }
@@ -195,6 +209,7 @@ async fn perform(cluster: Rc<Cluster>, plan: Plan, moments: Moments) -> (Work, V
     let watcher = cluster.rt().task(watch_status(stage.clone()));
     let (plain, vms) = tenants.split_at_mut(stage.plan.tenants);
     let vms = join_all(vms.iter_mut().map(Tenant::run_vm));
+    let vms = join(vms, OptionFuture::from(stage.plan.groups.then(|| groups::run(&stage))));
     let ((rotted, unchecked), ..) = futures::join!(trouble, join_all(plain.iter_mut().map(Tenant::run)), vms);
     drop(watcher);
 

@@ -51,6 +51,8 @@ pub struct Plan {
     pub runs: bool,
     /// Tenants also do what only drivers ask for.
     pub drivers: bool,
+    /// A further VM has several disks, whose snapshots are taken in groups.
+    pub groups: bool,
     pub episodes: u64,
     /// It comes after the last episode.
     pub filling: Option<Filling>,
@@ -219,6 +221,7 @@ impl Plan {
             resumes: false,
             runs: false,
             drivers: false,
+            groups: false,
             lasting_cut: LastingCut::draw(seed, nodes),
             episodes: 2 + random.below(4),
             weather: Conditions::faulty(*random.pick(&[0.0, 0.0, 0.0, 0.001, 0.01])),

@@ -49,6 +49,9 @@ pub struct Work {
     /// Clones of a disk itself, and snapshots that had outlived their disk, each read in full.
     pub copies_read: u64,
     pub kept_snapshots_read: u64,
+    /// Groups of snapshots that were made and read, and those that were refused.
+    pub groups: u64,
+    pub failed_groups: u64,
     pub at_rest: AtRest,
     pub vms: VmWork,
 }

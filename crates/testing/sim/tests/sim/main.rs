@@ -28,6 +28,7 @@ mod former_members;
 mod full_keepers;
 mod full_schedules;
 mod full_vms;
+mod groups;
 mod incumbents;
 mod inodes;
 mod insight;

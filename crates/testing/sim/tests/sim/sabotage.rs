@@ -8,7 +8,7 @@ use kelpie_sim_env::Machine;
 
 use crate::failover::{Mishap, take_over_from};
 use crate::snapshots::{Look, first_failure, second_failure};
-use crate::{branches, clocks, lineage, many_drives, power_cuts, recovery, staging};
+use crate::{branches, clocks, groups, lineage, many_drives, power_cuts, recovery, staging};
 
 const WRONG: &str = "wrong answer";
 const UNREADABLE: &str = "unreadable";
@@ -212,4 +212,9 @@ fn confirm_unread_in_random_schedules() {
         });
         crate::returning::random_returns(seed.expect("no seed caught ConfirmUnread"));
     }
+}
+
+#[test]
+fn ignore_cuts() {
+    script_catches(Rule::IgnoreCuts, WRONG, || _ = groups::take_groups_of_a_busy_vm([0, 1]));
 }
