@@ -14,6 +14,7 @@ Audits free by any one seated keeper's checkpoint. Since [bug 2272](2272-undone-
 
 1. A node that has started behind its anchor, or whose reboot no epoch lists yet, looks at all the log's keepers before it believes a mark. It takes one only from a trusted seat, and only if fewer than three seats have failed to answer as themselves. That costs it a poll and a second read for each mark. Behind an anchor it lasts until the process ends.
 2. A keeper asks the other seats again whenever the epoch shows three of them in other incarnations, or down. That covers restored hosts that are listed, and don't know of their restore.
+3. It also asks once in each era. The second rule missed keepers that were yet to start, and yet to be marked down, and no restored host is listed without a new era. That costs five calls for each audited log after a power cut.
 
 The first draft went by the anchor alone. But two hosts that kept no busy log were restored with no word from their anchors, and the test with a drain still lost blocks.
 
@@ -22,12 +23,10 @@ The first draft went by the anchor alone. But two hosts that kept no busy log we
 | Only the second rule | Only thought through. Restored holders audit at once, and no epoch lists them until the voters are confirmed. |
 | A proof for each epoch, and no audits by unlisted holders | Only thought through. It is one rule and not two, but costs five calls for each log and epoch in every cluster. |
 
-With bug 3520's rule, the first draft changed the traces of 5 seeds of 24, and the fix changes 19. No model has audits' proofs beside a restore, so these two rules are tested only in the simulator.
+With bug 3520's rule, the first draft changed the traces of 5 seeds of 24, and the fix changes 19.
 
-## What is left
-
-Only reasoned: a restored host that is listed, and didn't start behind its anchor, believes the survivor while the survivor's epoch shows fewer than three of the log's keepers as rebooted or down.
+The model `late_writers` has a counterexample without the first rule, and another without the third. It leaves out anchors and the second rule, which only add to those. That one still counts where three voters run on, and so begin no era.
 
 ## Tests
 
-`left_out::the_checkpoint_of_a_node_that_never_stopped_frees_no_restored_block`, with and without a reboot of the restored hosts, and three of bug 3520's tests.
+`left_out::the_checkpoint_of_a_node_that_never_stopped_frees_no_restored_block`, with and without a reboot of the restored hosts, and three of bug 3520's tests. The log's `the_checkpoint_of_a_keeper_that_never_stopped_is_not_read_in_a_later_era` is the third rule's.

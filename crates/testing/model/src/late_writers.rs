@@ -5,6 +5,9 @@
 //! It also offers a seat to a keeper, whose restored log its brief would replace. The install itself erases an earlier
 //! branch, and a pointer or a dismissal any: `log/src/keeper/backups.rs`. The writer may send those at any time, as one
 //! of 0.3.0 does, and they may take any time to arrive.
+//!
+//! Its node's keeper has an undone checkpoint, by which the holder's audit would free a restored block:
+//! `Logs::read_mark` and `Keeper::rule_out_restore`. The holder's anchor may have missed the restore.
 
 use stateright::{Model, Property};
 
@@ -25,6 +28,10 @@ pub enum Rule {
     HearOldSetBeforeErasing,
     /// It asks them itself. The writer's own confirmation may be from before the restore.
     KeeperAsks,
+    /// A holder that no epoch lists believes a checkpoint only if the log's other keepers answer as their seats.
+    UnlistedHolderAsks,
+    /// A keeper gives one out only if they have answered it in its present era.
+    KeeperAsksInEachEra,
 }
 
 pub const SUITE: Suite<(), Rule> = Suite {
@@ -37,6 +44,8 @@ pub const SUITE: Suite<(), Rule> = Suite {
         (Rule::BriefAfterOldSet, ()),
         (Rule::HearOldSetBeforeErasing, ()),
         (Rule::KeeperAsks, ()),
+        (Rule::UnlistedHolderAsks, ()),
+        (Rule::KeeperAsksInEachEra, ()),
     ],
     harmless: &[],
     hunt: Search::BreadthFirst,
@@ -76,9 +85,18 @@ struct State {
     /// The old seats have answered it since it last started. That is only in its memory.
     has_heard_old_set: bool,
     has_erased_stray: bool,
+    /// The epoch that first lists a host after the restore begins an era.
+    era_begins_in: Option<u8>,
+    /// The other keepers have answered the survivor's, and whether that was in that era.
+    has_heard_peers_in_new_era: Option<bool>,
+    has_freed_after_reboot: bool,
 }
 
 impl State {
+    fn is_writer_in_new_era(&self) -> bool {
+        self.era_begins_in.is_some_and(|first| self.writer_s_epoch >= first)
+    }
+
     fn take_keeper_back(&mut self) {
         (self.has_old_log, self.has_newcomer, self.has_heard_old_set) = (true, false, false);
     }
@@ -100,6 +118,10 @@ enum Action {
     /// The keeper asks the old seats, and a quorum answers.
     HearOldSet,
     Erase,
+    /// The survivor's keeper asks the others, and enough of them answer.
+    HearPeers,
+    /// The holder reads the survivor's checkpoint, and frees what that doesn't name.
+    Audit,
     /// Only the holder does, and nothing is undone.
     Reboot,
     Restore,
@@ -130,7 +152,8 @@ impl Model for LateWriters {
             actions.push(Action::NextEpoch);
             actions.extend(state.listed_in.is_none().then_some(Action::List));
         }
-        actions.extend((!state.is_restored).then_some(Action::Confirm));
+        actions.extend([Action::Confirm, Action::HearPeers].into_iter().filter(|_| !state.is_restored));
+        actions.push(Action::Audit);
         actions.extend((0..=EPOCHS).filter(|epoch| state.in_flight >> epoch & 1 == 1).map(Action::Arrive));
     }
 
@@ -141,6 +164,7 @@ impl Model for LateWriters {
             Action::List => {
                 state.newest_epoch += 1;
                 state.listed_in = Some(state.newest_epoch);
+                state.era_begins_in = state.era_begins_in.or(state.listed_in.filter(|_| state.is_restored));
             }
             Action::Learn => state.writer_s_epoch = state.newest_epoch,
             Action::Confirm => state.confirmed_in = Some(state.writer_s_epoch),
@@ -173,6 +197,16 @@ impl Model for LateWriters {
                 state.is_overwritten |= state.is_restored;
                 state.has_erased_stray |= !state.is_restored;
             }
+            Action::HearPeers => state.has_heard_peers_in_new_era = Some(state.is_writer_in_new_era()),
+            Action::Audit => {
+                // A call waits until its receiver has the caller's era.
+                (state.era_begins_in.is_none() || state.is_writer_in_new_era()).then_some(())?;
+                self.require(Rule::UnlistedHolderAsks, state.listed_in.is_some() || !state.is_restored)?;
+                let is_of_this_era = state.has_heard_peers_in_new_era? == state.is_writer_in_new_era();
+                self.require(Rule::KeeperAsksInEachEra, is_of_this_era)?;
+                state.is_overwritten |= state.is_restored;
+                state.has_freed_after_reboot |= state.has_rebooted;
+            }
             Action::Restore => {
                 (state.is_restored, state.listed_in) = (true, None);
                 state.take_keeper_back();
@@ -186,6 +220,9 @@ impl Model for LateWriters {
             Property::always("no restored block is replaced", |_, state: &State| !state.is_overwritten),
             Property::sometimes("a rebooted holder takes write-back", |_, state: &State| {
                 state.is_stored_after_reboot
+            }),
+            Property::sometimes("a rebooted holder frees garbage", |_, state: &State| {
+                state.has_freed_after_reboot
             }),
             Property::sometimes("a keeper that went back alone is seated", |_, state: &State| {
                 state.has_erased_stray

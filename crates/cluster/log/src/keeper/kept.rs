@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 
 use bytes::Bytes;
 use kelpie_env::Instant;
-use kelpie_types::{LogId, NodeId, Position, codec};
+use kelpie_types::{EraId, LogId, NodeId, Position, codec};
 use kelpie_wal::{Key, Wal};
 use serde::{Deserialize, Serialize};
 
@@ -90,8 +90,8 @@ pub(super) struct Kept {
     pub heard_at: Instant,
     /// Some writer has called on its seat since this process started.
     pub has_heard_writer: bool,
-    /// Since then, too many keepers have answered as their seats for the log to have gone back.
-    pub has_heard_peers: bool,
+    /// The last era in which too many keepers answered as their seats for the log to have gone back.
+    pub heard_peers_in: Option<EraId>,
     /// It has been fenced, and no writer has called on its seat since.
     pub is_only_fenced: bool,
     /// What its writer last said of a move, and when.
@@ -116,7 +116,7 @@ impl Kept {
             records: BTreeMap::new(),
             heard_at: Instant::default(),
             has_heard_writer: false,
-            has_heard_peers: false,
+            heard_peers_in: None,
             is_only_fenced: false,
             optional_move: None,
             orphaned_since: None,

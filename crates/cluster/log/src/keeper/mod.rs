@@ -26,7 +26,7 @@ use bytes::Bytes;
 pub use contents::{KeptLog, KnownRoster, Tenure};
 use kelpie_env::{Instant, Role, Task};
 use kelpie_peers::{AskDriveTime, DriveTime, Peers, Sibling};
-use kelpie_types::{Incarnation, Life, LogId, NodeId, Position};
+use kelpie_types::{EraId, Incarnation, Life, LogId, NodeId, Position};
 use kelpie_wal::{Recovered, Wal};
 use kept::Kept;
 use loading::Loaded;
@@ -57,6 +57,8 @@ pub struct Keeper {
     unsynced: RefCell<appends::Line>,
     _answering: Task,
     started: Instant,
+    /// The one that it started in.
+    first_era: EraId,
     logs: RefCell<BTreeMap<LogId, Kept>>,
     /// Logs that may need a writer's attention. All others were in order under `examined_epoch`.
     to_examine: RefCell<BTreeSet<LogId>>,
@@ -79,6 +81,7 @@ impl Keeper {
         let keeper = Rc::new_cyclic(|this| Self {
             _answering: peers.rt().task(Self::answer_synced_appends(this.clone(), wal.clone())),
             started: peers.rt().now(),
+            first_era: peers.view().id().era,
             peers: peers.clone(),
             life,
             incarnation,

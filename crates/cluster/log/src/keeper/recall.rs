@@ -65,15 +65,18 @@ impl Keeper {
 
     /// A host that is left out of a restore, and isn't rebooted, still has its seats. What its marks no longer name, the
     /// restored disks need. So after each start it asks once whether enough other keepers have their seats too.
-    /// One that has never stopped asks again while the epoch shows that they have rebooted, or are down.
+    /// One that has never stopped asks again in each era, since no restored holder is listed before a new one, and while
+    /// the epoch shows that they have rebooted, or are down.
     async fn rule_out_restore(&self, log: LogId) -> bool {
         let view = self.peers.view();
         let is_listed = view.keeper_incarnation(self.peers.me()) == Some(self.incarnation);
         let is_outlived = |roster: &Roster| {
             is_listed && !roster.survives(|seat| !seat.is_current(&view) || !view.is_up(seat.node))
         };
+        let era = view.id().era;
         let is_sure = |kept: &Kept| {
-            (kept.has_heard_writer || kept.has_heard_peers)
+            // The writer may be this node's own, and have run on too.
+            ((kept.has_heard_writer && era == self.first_era) || kept.heard_peers_in == Some(era))
                 && !kept.duty.roster.as_ref().is_some_and(is_outlived)
         };
         let roster = match self.logs.borrow().get(&log).filter(|kept| self.is_seated(kept)) {
@@ -89,7 +92,7 @@ impl Keeper {
             let Some(reply) = calls.next().await else { return false };
             seats.extend(reply.ok().and_then(|standing| standing.seat));
         }
-        self.logs.borrow_mut().get_mut(&log).map(|kept| kept.has_heard_peers = true).is_some()
+        self.logs.borrow_mut().get_mut(&log).map(|kept| kept.heard_peers_in = Some(era)).is_some()
     }
 
     fn check(&self, key: Key, read: Result<Option<Bytes>, ReadError>) -> Option<Bytes> {

@@ -2,6 +2,7 @@
 
 use kelpie_epoch::Feature;
 use kelpie_sim_env::DriveImage;
+use kelpie_types::{Era, EraId};
 
 use super::*;
 use crate::messages::{Dismiss, Install, Point};
@@ -300,4 +301,26 @@ fn a_late_retirement_erases_no_restored_log() {
 #[test]
 fn a_late_deletion_erases_no_restored_log() {
     restored_logs_outlast(async |logs, node, _| logs.dismiss(&[node], Dismiss::Destroy(LOG)).await);
+}
+
+/// Bug 3522. The restored voters have listed a holder. The log's other keepers are yet to start, or to be marked down.
+#[test]
+fn the_checkpoint_of_a_keeper_that_never_stopped_is_not_read_in_a_later_era() {
+    let (mut rig, writer) = Rig::of(6, 0);
+    let writer = rig.save(0, writer, "monday", 1);
+    let monday = rig.back_up();
+    let _writer = rig.save(0, writer, "tuesday", 1);
+    rig.world.run_for(PAUSE);
+    let mut epoch = Epoch::clone(&rig.views.borrow());
+    let keepers = rig.views.borrow().keepers(LOG.partition());
+    let survivor = keepers[0].0 as usize;
+    let holder = (0..6).find(|&node| !keepers.contains(&NodeId(node as u64))).unwrap();
+    (0..6).filter(|&node| node != survivor).for_each(|node| rig.nodes[node].machine.power_cut());
+    epoch.eras.begin(Era { id: EraId(7), follows: epoch.number, survivors: None });
+    epoch.number += 1;
+    rig.views.send_replace(View::new(epoch));
+    rig.reboot(holder, Some(&monday[holder]));
+    let logs = rig.nodes[holder].logs.clone();
+    let mark = rig.on(holder, async move { logs.read_mark(LOG).await.map(|mark| mark.state) });
+    assert!(mark.is_err(), "an undone checkpoint passes for committed: {mark:?}");
 }
