@@ -6,10 +6,16 @@
 use std::collections::BTreeSet;
 use std::net::{IpAddr, SocketAddr, UdpSocket};
 use std::str::FromStr;
+use std::time::Duration;
 
+use kelpie_env::Rt;
 use kelpie_os::RESOLVER;
 
+use super::settings::Settings;
 use crate::error::{Context, Error, Result};
+
+/// How often a node looks whether its host still has the address that it advertises.
+const LOOK_INTERVAL: Duration = Duration::from_secs(1);
 
 /// `HOST:PORT`. The host isn't looked up until it is used.
 #[derive(Clone)]
@@ -42,6 +48,52 @@ pub fn reachable_at(listen: SocketAddr, join: &[String]) -> Result<SocketAddr> {
             "other nodes might reach this one at {one} or at {other}; give --advertise"
         ))),
     }
+}
+
+/// Ends once the host has lost the address that the node chose, as to DHCP, and a start would choose another.
+///
+/// An address that was given is the operator's to change, so its loss is only logged.
+pub fn until_moved(rt: Rt, settings: &Settings) -> impl Future<Output = ()> + use<> {
+    let (listen, join) = (settings.listen, settings.join.clone());
+    let is_chosen = settings.advertise_is_default && listen.ip().is_unspecified();
+    // Another host's address may be forwarded here, and a name is for the other nodes to resolve.
+    let own = settings.advertise.parse::<SocketAddr>().ok().map(|it| it.ip().to_canonical());
+    let own = own.filter(|&ip| has_address(ip) == Some(true));
+    async move {
+        let Some(old) = own else { return std::future::pending().await };
+        let (mut is_gone, mut last_choice) = (false, None);
+        loop {
+            rt.sleep(LOOK_INTERVAL).await;
+            let join = join.clone();
+            // It may have to wait for DNS.
+            let look = tokio::task::spawn_blocking(move || {
+                let is_gone = !has_address(old)?;
+                Some((is_gone, (is_gone && is_chosen).then(|| reachable_at(listen, &join))))
+            });
+            let Ok(Some((is_gone_now, choice))) = look.await else { continue };
+            if is_gone_now && !is_gone {
+                let way_out = match &choice {
+                    Some(Ok(_)) => "this node will start again at the new one".into(),
+                    Some(Err(error)) => error.to_string(),
+                    None => {
+                        "bring it back, or set `listen` and `advertise` anew and restart this node".into()
+                    }
+                };
+                tracing::warn!("this host no longer has {old}, at which other nodes call it; {way_out}");
+            }
+            is_gone = is_gone_now;
+            // Twice in a row, since an interface that is being set up again may have others for a moment.
+            let choice = choice.and_then(Result::ok).filter(|it| it.ip() != old);
+            if let Some(new) = std::mem::replace(&mut last_choice, choice).filter(|&it| Some(it) == choice) {
+                return tracing::warn!(%old, %new, "the host's address has changed, so the node starts again");
+            }
+        }
+    }
+}
+
+/// `None` if the host's addresses can't be listed.
+fn has_address(ip: IpAddr) -> Option<bool> {
+    Some(if_addrs::get_if_addrs().ok()?.iter().any(|it| it.ip() == ip))
 }
 
 fn interfaces(listen: SocketAddr) -> Result<BTreeSet<IpAddr>> {

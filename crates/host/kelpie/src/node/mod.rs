@@ -46,8 +46,8 @@ enum Ending {
     Stop,
     /// SIGUSR1: the same, but answer peers until told to stop. That lets a whole cluster stop safely.
     Retire,
-    /// Removal or replacement of a node that is to rejoin: the same as a stop, and then start again.
-    Rejoin,
+    /// Removal or replacement of a node that is to rejoin, or a new address: the same as a stop, and then start again.
+    Restart,
 }
 
 pub async fn run(rt: Rt, mut settings: Settings) -> Result {
@@ -161,7 +161,7 @@ pub async fn run(rt: Rt, mut settings: Settings) -> Result {
             // It may only now hear of a removal from before its start, if the first to answer it knew no better.
             // A node that answers is removed only once it is empty, and that one is meant to stop.
             reason = node.until_former() => match reason.calls_for_restart(settings.rejoin && node.has_contents().await) {
-                true => Ok(Ending::Rejoin),
+                true => Ok(Ending::Restart),
                 false => Ok(Ending::Stop),
             },
             () = node.until_abandoned() => start_again(),
@@ -171,18 +171,22 @@ pub async fn run(rt: Rt, mut settings: Settings) -> Result {
     let ending = async {
         tokio::select! {
             outcome = joining => outcome,
+            () = address::until_moved(rt.clone(), &settings) => Ok(Ending::Restart),
             Err(error) = &mut without_secret => Err(error),
             ending = ending => Ok(ending),
         }
     };
     let (ending, dismissed) = serve_guests(&exports, &nbd, &sockets, front_ends, ending).await?;
-    let Some(node) = exports.node() else { return dismissed };
-    node.shutdown().await;
+    match exports.node() {
+        Some(node) => node.shutdown().await,
+        None if ending == Ending::Restart => {}
+        None => return dismissed,
+    }
     // `kelpie down` takes a closed API to mean that the node has handed its logs over.
     drop(api);
     if ending == Ending::Retire {
         stop.await;
-    } else if ending == Ending::Rejoin && stop.now_or_never().is_none() {
+    } else if ending == Ending::Restart && stop.now_or_never().is_none() {
         if let Err(error) = dismissed {
             tracing::error!("{error}");
         }

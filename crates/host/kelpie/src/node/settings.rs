@@ -175,6 +175,7 @@ pub struct Settings {
     pub secret_file: PathBuf,
     pub listen: SocketAddr,
     pub advertise: String,
+    pub advertise_is_default: bool,
     pub api: SocketAddr,
     pub nbd: Vec<Endpoint>,
     pub vm_nbd: Vec<Endpoint>,
@@ -237,6 +238,7 @@ impl Flags {
                 .or(file.secret_file)
                 .ok_or(needs("secret-file"))?,
             listen,
+            advertise_is_default: self.advertise.is_none() && file.advertise.is_none(),
             advertise: match self.advertise.or(file.advertise) {
                 Some(Parsed(HostPort(address))) => check_advertised(&address, listen).map(|()| address)?,
                 None => reachable_at(listen, &join)?.to_string(),

@@ -75,6 +75,46 @@ fn a_node_advertises_no_address_that_it_guessed_or_does_not_listen_on() {
     });
 }
 
+/// Bug 3620. The first of the two is the address that the others join by.
+#[test]
+fn a_host_whose_address_changes_comes_back_by_itself() {
+    in_namespaces(|| {
+        let mut cluster = Cluster::plan(5, &[]);
+        cluster.bridge();
+        for node in cluster.all() {
+            cluster.set_flag(node, "join", "10.91.0.1:7000,10.91.0.2:7000");
+            // The test reaches the node by an address that stays, and that leads to no member.
+            let (lasting, old) = (format!("10.92.0.{}", node + 1), format!("10.91.0.{}", node + 1));
+            cluster.in_node(node, &format!("ip addr add {lasting}/24 dev eth0"));
+            cluster.set_flag(node, "api", format!("{lasting}:7001"));
+            cluster.set_flag(node, "nbd", format!("{lasting}:7002"));
+            cluster.set_flag(node, "listen", format!("{}:7000", if node == 3 { &old } else { "0.0.0.0" }));
+        }
+        cluster.shell("ip addr add 10.92.0.254/24 dev hub");
+        let cluster = cluster.launch();
+        let mut image = cluster.fill("vm", MIB);
+        let renumber = |node: usize| {
+            let (old, new) = (format!("10.91.0.{}", node + 1), format!("10.91.0.{}", node + 101));
+            cluster.in_node(node, &format!("ip addr del {old}/24 dev eth0 && ip addr add {new}/24 dev eth0"));
+            new
+        };
+        for node in [0, 4] {
+            let new = format!("{}:7000", renumber(node));
+            cluster.await_status("the node to be up at its new address", |status| {
+                status["nodes"]
+                    .as_array()
+                    .unwrap()
+                    .iter()
+                    .any(|it| it["address"] == *new && it["state"] == "up")
+            });
+            image.scribble(&mut eventually("the disk to open", || cluster.try_connect(node, "vm")), 0, BLOCK);
+            cluster.assert_heals(&[("vm", &image)]);
+        }
+        renumber(3);
+        until("a warning", || cluster.log(3), |log| log.contains("no longer has 10.91.0.4"));
+    });
+}
+
 #[test]
 fn members_that_boot_under_one_hostname_keep_their_hosts() {
     let mut cluster = Cluster::start(3);

@@ -61,7 +61,7 @@ impl Cluster {
         self.wrapper = ["sh", "-c", enter, "sh"].map(String::from).into();
     }
 
-    fn in_node(&self, node: usize, line: &str) {
+    pub fn in_node(&self, node: usize, line: &str) {
         self.shell(&format!("nsenter --net=/run/netns/n{node} sh -c '{line}'"));
     }
 
