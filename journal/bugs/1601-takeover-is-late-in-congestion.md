@@ -33,6 +33,9 @@ These are single runs in the simulator, in which one node opens all the disks by
 The last row's test then failed on a new schedule, at 32 s. Three keepers had raced for one shard, and a caller that meets the wrong one paused for all the slack each time. Among 12 members or more, its first pauses now have only a little of it.
 Ten seeds took 19.0 to 32.1 s before that, and 19.3 to 22.1 s after.
 
+[Bug 2864's fix](2864-forced-attach-is-late.md) spares two of the waits, and was tried on the same four rows. They took 19.3, 26.2, 8.9 and 20.9 s, which is within what schedules alone change: the first had taken 17.6 s just before.
+With one disk among five hosts, round trips of 20, 50 and 100 ms now give 3.1, 4.6 and 7.0 s.
+
 ## What is left
 
 No rule can keep 5 s on every network. The taker must find the keepers, fence them, store its roster, commit a record and attach, each after the last.

@@ -7,6 +7,7 @@ use std::rc::{Rc, Weak};
 use std::time::Duration;
 
 use kelpie_epoch::Sickness;
+use kelpie_peers::{Call, UnlessDead};
 use kelpie_types::{LogId, Map, NodeId, Set};
 use tokio::sync::SemaphorePermit;
 
@@ -19,7 +20,9 @@ use crate::writer::Shared;
 use crate::{Inner, Logs, TakeoverError};
 
 /// A writer needs a second at most to try its keepers. The rest is for finding a way to it.
-pub(crate) const IS_WRITING_TIMEOUT: Duration = Duration::from_millis(2500);
+const IS_WRITING_TIMEOUT: Duration = Duration::from_millis(2500);
+/// No guest loses anything if a shard is taken from a live writer, and a disk's takeover may be waiting for it.
+const IS_WRITING_SHARD_TIMEOUT: Duration = Duration::from_millis(1100);
 
 /// The logs that this node writes, or is about to.
 #[derive(Default)]
@@ -116,7 +119,8 @@ impl Logs {
             let answer = if self.peers().view().sickness(node) == Some(Sickness::Network) {
                 Ok(Writing::CutOff)
             } else {
-                self.peers().call(node, question).await
+                let limit = if log.disk().is_some() { IS_WRITING_TIMEOUT } else { IS_WRITING_SHARD_TIMEOUT };
+                self.peers().call(node, question.with(UnlessDead(limit))).await
             };
             let cause = match answer {
                 Ok(Writing::Yes) => {

@@ -36,7 +36,8 @@ impl Logs {
     async fn find_owner(&self, log: LogId, failed: Option<NodeId>) -> Option<NodeId> {
         let (answers, view) = (self.poll(log, Purpose::Look).await, self.peers().view());
         let roster = answers.roster.as_ref()?;
-        let writer = answers.writer().map(|(_, node)| node).filter(|&node| Some(node) != failed);
+        let is_worth_a_call = |&node: &NodeId| Some(node) != failed && !self.is_passed_over(node, failed);
+        let writer = answers.writer().map(|(_, node)| node).filter(is_worth_a_call);
         let answered = roster.all_seats().filter(|&seat| answers.trust(seat) != Trust::Silent);
         let candidates = writer.into_iter().chain(answered.map(|seat| seat.node));
         // A writer that is marked down may be alive all the same, and then no keeper will take its place.
@@ -45,6 +46,12 @@ impl Logs {
         Some(
             candidates.min_by_key(|&node| (Some(node) == failed, !suits(&node))).unwrap_or(self.peers().me()),
         )
+    }
+
+    /// Whether a search begins with the keepers, since this node has just waited in vain for that writer. A command takes
+    /// several calls, and each would wait again. The writer still gets its turn if a keeper leaves the log to it.
+    fn is_passed_over(&self, writer: NodeId, failed: Option<NodeId>) -> bool {
+        failed.is_none() && self.peers().silence(writer) >= OWNER_SILENCE
     }
 
     /// Has the next call for the log's owner go to this node first.
@@ -65,7 +72,7 @@ impl Logs {
         let (mut failed, mut was_turned_away) = (None, false);
         let (mut pause, mut busy_pause) = (PAUSE_MIN, PAUSE_MAX);
         while self.rt().now() < deadline {
-            let hint = self.0.owner_hints.get(log);
+            let hint = self.0.owner_hints.get(log).filter(|&node| !self.is_passed_over(node, failed));
             let owner = match hint {
                 Some(node) => node,
                 None => match self.find_owner(log, failed).await {

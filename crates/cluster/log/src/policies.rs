@@ -2,10 +2,9 @@
 
 use std::time::Duration;
 
-use kelpie_peers::{Once, Reliable, UnlessDead, WhileAlive, policy};
+use kelpie_peers::{Once, Reliable, WhileAlive, policy};
 
 use crate::PATIENCE;
-use crate::incumbent::IS_WRITING_TIMEOUT;
 use crate::messages::*;
 use crate::takeover::RECALL_PATIENCE;
 use crate::writer::CONFIRM_TIMEOUT;
@@ -15,4 +14,3 @@ policy!(AskRoom => Reliable(PATIENCE));
 policy!(Confirm => Once(CONFIRM_TIMEOUT));
 policy!(ReadBody => Once(Duration::from_secs(5)));
 policy!(ListRecords => WhileAlive { timeout: RECALL_PATIENCE, silence: PATIENCE });
-policy!(IsWriting => UnlessDead(IS_WRITING_TIMEOUT));

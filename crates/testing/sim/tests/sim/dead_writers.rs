@@ -90,9 +90,8 @@ fn a_dead_gateways_disk_is_taken_over_in_time_on_a_congested_network() {
     assert!(took <= secs(5), "the takeover took {took:?}");
 }
 
-// Known issue: bug 2864.
+/// Bug 2864.
 #[test]
-#[should_panic(expected = "the forced attach took")]
 fn a_forced_attach_takes_a_disk_in_time_from_a_paused_gateway_that_owns_the_catalog() {
     for seed in 0..25 {
         Cluster::simulate(seed, Layout::of(8), async |cluster| {
