@@ -37,3 +37,10 @@ report, or a keeper whose renewals are 2.5 s late, still makes health degraded, 
 When a change to the catalog shifted the simulator's timing, seed 3763 failed: a second attach, across a broken link from a resting gateway, gave up before it was refused. Only a gateway that
 was taking its own disk back asked the writer by way of other nodes; a newcomer waited for a detour to be found. In a scripted test of eight seeds that took 7 to 11 s. Now both ask at once, and it takes 0.75 s.
 The price is one more call, of up to 0.2 s, for each try while a dead writer's lease runs out.
+
+## Marks that were taken for facts
+
+Four bugs had one root: a mark in the epoch, which is a majority's view of a node, was taken to say what one caller could reach. A sick gateway was barred from its log ([2871](bugs/2871-a-relayed-gateway-loses-its-disks-when-marked-sick.md)), a node that was down was no relay ([2873](bugs/2873-a-gateway-misses-its-only-relays-return.md)) and got no detour ([2874](bugs/2874-a-last-holder-is-marked-down-for-two-links.md)),
+and one that was up was believed to get data ([2405](bugs/2405-partly-cut-off-gateway-keeps-its-disk.md)). In each the caller now tries, with the same large echo. The marks only decide how hard.
+
+Only thought about: searching for every node that is down, which would make the commonest fault, one dead host, cost every caller for minutes; and searching only while a guest's request is stalled, which needs a hook in each path that can stall.

@@ -121,3 +121,12 @@ Their author wrote these rows.
 |---|---|
 | Format 11's record of `Shard` | The one field that serde skips has another name and type, so that more can go into it. A shard in which it is empty keeps its old tag and bytes. |
 | The catalog's property test | It reaches the digests by their new path. |
+## Expected failures that now pass
+
+The author of the fixes wrote this table.
+
+| Test | Change |
+|---|---|
+| `--chores`, seed 136, [bug 3463](bugs/3463-a-withdrawal-supersedes-the-next-attach.md) | It is run like any other seed. Bug 3500's script gains an optional last command, and its own three cases are as they were. |
+| Those of bugs [2864](bugs/2864-forced-attach-is-late.md), [2871](bugs/2871-a-relayed-gateway-loses-its-disks-when-marked-sick.md), [2874](bugs/2874-a-last-holder-is-marked-down-for-two-links.md) and [3540](bugs/3540-lookup-waits-for-a-detour.md) | Only `should_panic` has gone. |
+| That of [bug 2405](bugs/2405-partly-cut-off-gateway-keeps-its-disk.md), now `sickness::a_disk_is_taken_from_a_node_that_receives_no_data` | The same world and limit, with four more seeds, and each also by a forced attach. |

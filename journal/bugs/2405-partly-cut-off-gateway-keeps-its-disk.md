@@ -1,10 +1,6 @@
 # Bug 2405: a gateway that is partly cut off keeps its disk for over 5 s
 
-Status: open.
-
-Harm: stop.
-
-Known issue: A gateway that is only partly cut off, as when it receives no large packets, can keep its disk from a URL elsewhere for about 17 s, and from `attach --force` for 10.
+Status: fixed.
 
 ## How it showed
 
@@ -12,12 +8,16 @@ In an outside test of faults. A gateway received no large packets, and a URL at 
 
 ## Cause
 
-A taker asks the writer whether its keepers answer it. Their answers are small, so it says yes, and keeps a disk that has a client until it is [marked down as sick](../../docs/epochs.md#sick-nodes). The times of `--force` weren't traced.
+A taker asks the writer whether its keepers answer it. Their answers are small, so it said yes, and kept a disk that had a client until it was [marked down as sick](../../docs/epochs.md#sick-nodes).
+The times of `--force` weren't traced, and those faults weren't recorded. One of their causes may be [bug 2864](2864-forced-attach-is-late.md).
 
-## What was tried
+## Fix
 
-Nothing was built. The keepers could answer that check at length, but a merely congested gateway might then lose a running guest's disk.
+A keeper now counts only if a large echo comes back from it too (`log/writer/checking.rs`). In the simulator a URL then opens in 1.6 s, and a forced attach takes 1.0 s, in five worlds each.
+
+The worry had been that a merely congested gateway would lose a running guest's disk. So no echo is asked of a keeper that took over 50 ms to answer, or while the cluster is congested, and only one that times out counts against the link. All of a node's logs share one echo to each keeper.
+On such a slow network the old wait therefore remains, as part of [bug 1601](1601-takeover-is-late-in-congestion.md).
 
 ## Tests
 
-`sickness::a_bare_name_is_taken_from_a_node_that_receives_no_data` is expected to fail.
+`sickness::a_disk_is_taken_from_a_node_that_receives_no_data`. It was expected to fail, with one seed and only a URL.

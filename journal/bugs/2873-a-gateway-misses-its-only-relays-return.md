@@ -1,23 +1,25 @@
 # Bug 2873: a gateway doesn't hear that its only relay is back
 
-Status: open.
-
-Harm: error.
-
-Known issue: A gateway that reaches only one other host may give its guests errors from that host's restart on, as seen with 12 and 20 nodes. Mend its links, or start the VMs elsewhere. No test repeats it.
+Status: fixed.
 
 ## How it showed
 
-In an outside test of partial cuts. A gateway was marked down, and served its guest by way of one host. That host was killed for 6 s. The guest got errors in 5 runs of 5, and in three was still unserved 45 to 60 s later. With 8 nodes a restart cost at most 8.8 s. A later run with 12 nodes, on a debug build, bore three restarts with no error.
+In an outside test of partial cuts, with 12 and 20 nodes. A gateway was marked down, and served its guest by way of one host. That host was killed for 6 s. The guest got errors in 5 runs of 5, and in three was still unserved 45 to 60 s later.
+
+About 80 runs in the simulator had shown nothing. It shows there with 20 nodes, if the relay is no keeper of the disk's log. Of five such worlds, one had waits of 23 and 35 s, and in another the guest was still unserved after 120 s.
 
 ## Cause
 
-In one run the gateway stayed at epoch 11 while its relay had 13. The rest is by reading. The gateway keeps an epoch in which its relay is down, and draws relays only from nodes that are up (`peers/src/detours.rs`). So it never calls the relay, and nobody calls a node that is down, which would bring it a newer epoch.
+A relay that failed was forgotten, and each search drew three nodes at random from those that the epoch had as up. In one outside run the gateway stayed at epoch 11, in which its relay was down, while that had 13. It can hear of a newer epoch only from that relay.
+The simulator's worlds weren't traced, so how much was the stale epoch and how much the luck of the draw isn't known.
 
-## What was tried
+## Fix
 
-Nothing was built. A node that is itself marked down could draw relays from all members.
+A node remembers the last two relays that worked, and each search tries them too, whatever the epoch says of them (`peers/src/detours.rs`). They go 250 ms after those that are drawn, so that one relay doesn't gather every detour.
+After the restart of 6 s, the longest wait is now 7.1 to 8.9 s, in 18 restarts. It had been 7.6 to 11.7 s in the three worlds that were lucky.
+
+**Left:** the first relay is still found by lot. A search draws 3, then 6, then 12 nodes, so one host among hundreds can take minutes to find. Asking every member was only thought about: after a switch's outage all nodes would do so at once.
 
 ## Tests
 
-None. The same faults gave no error in the simulator, in about 80 runs with 12 or 20 nodes: the gateway seldom saw its relay as down, and then only for a moment. Halting agreement while the relay started didn't change that. Nor was there an error when their link was cut for 5 s as soon as the gateway saw it so. So the cause above may be incomplete.
+`partial_cuts::a_gateway_goes_on_soon_after_its_only_relay_is_back`.

@@ -1,10 +1,6 @@
 # Bug 2874: a last holder with two broken links is marked down, and isn't read from
 
-Status: open.
-
-Harm: error.
-
-Known issue: With two hosts dead, a third that has two broken links can be marked down. Reads of data that only it has then fail at the far ends of those links. Start a dead host, or mend the links.
+Status: fixed.
 
 ## How it showed
 
@@ -12,12 +8,14 @@ In an outside test of partial cuts, on six nodes, in 2 runs of 2. Health was `ok
 
 ## Cause
 
-By reading: with two of its watchers dead, the holder's two accusers are a majority. No detour is kept to a node that is marked down (`may_be_alive` in `peers/src/detours.rs`).
+With two of its watchers dead, the holder's two accusers are a majority. No detour was kept to a node that was marked down, and none was looked for.
 
-## What was tried
+## Fix
 
-Nothing was built. Detours to nodes that are down would have every caller go on searching for each dead host. A read that has no other holder could try relays by itself.
+A detour that works is kept, whatever the epoch says. And while two or more members aren't up, a call that fails to one of them starts a search too (`peers/src/detours.rs`). That is below every caller, so it serves a log's third keeper as well as an object's last holder.
+
+A single dead host costs nothing more. With several, each costs a node that keeps calling it a few pings every 8 s or so. No call waits for those searches, and they have their own limit, so that they hold up none for a node that is up.
 
 ## Tests
 
-`partial_cuts::a_last_holder_with_two_broken_links_is_read_by_way_of_others` is expected to fail.
+`partial_cuts::a_last_holder_with_two_broken_links_is_read_by_way_of_others`, which was expected to fail, and `a_last_keeper_that_is_marked_down_is_written_to_by_way_of_others`.

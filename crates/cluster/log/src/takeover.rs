@@ -19,6 +19,7 @@ use crate::answers::{Answers, Obstacle, Trust, Verdict};
 use crate::messages::{
     Dismiss, Held, ListRecords, ListedRecords, ReadMark, Recall, is_storable_mark, is_storable_record,
 };
+use crate::poll::Purpose;
 use crate::record::{Generation, Mark, Payload, Record, RecordKind};
 use crate::roster::{Roster, Seat, Stamp};
 use crate::salvage::Salvage;
@@ -198,7 +199,9 @@ impl Logs {
             return Err(TakeoverError::Stopped);
         }
         // It could only keep the log from a node that is able to write it.
-        if self.peers().view().sickness(self.peers().me()) == Some(Sickness::Network) {
+        if self.peers().view().sickness(self.peers().me()) == Some(Sickness::Network)
+            && !Box::pin(self.can_write_by_detours(log)).await
+        {
             return Err(TakeoverError::Unavailable);
         }
         // Shards don't queue, since a disk's takeover may be waiting for one.
@@ -229,6 +232,25 @@ impl Logs {
             drop(self.dismiss(&roster.nodes(), Dismiss::Release(log, generation)));
         }
         result
+    }
+
+    /// Whether a node that is marked down for its network may take a log all the same. A guest has no other gateway,
+    /// but any node can write a shard.
+    async fn can_write_by_detours(&self, log: LogId) -> bool {
+        if log.disk().is_none() {
+            return false;
+        }
+        let Some(roster) = self.poll(log, Purpose::Look).await.roster else { return false };
+        let try_keeper = async |node| self.peers().exchanges_data_with(node).await.then_some(node);
+        let mut tries: FuturesUnordered<_> = roster.nodes().into_iter().map(try_keeper).collect();
+        let mut reached = Nodes::new();
+        while let Some(outcome) = tries.next().await {
+            reached.extend(outcome);
+            if roster.has_majority(|seat| reached.contains(&seat.node)) {
+                return true;
+            }
+        }
+        false
     }
 
     /// Step 3.

@@ -2,7 +2,8 @@
 //!
 //! A call that gets no answer starts a watch on its node. The watch pings it, and only when that has gone
 //! unanswered too does it try a detour. Calls take the detour until the node answers directly again.
-//! A node that is dead costs each caller a few pings, and nothing once the epoch says that it is down.
+//! A node that is dead costs each caller a few pings, and nothing once the epoch says that it is down, unless others
+//! are down too. It may then have the last copy of something, and be down only for its broken links.
 
 use std::collections::BTreeSet;
 use std::sync::Mutex;
@@ -12,14 +13,15 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
-use kelpie_env::{Address, FULL_PACKET, race};
+use kelpie_env::{Address, FULL_PACKET, Instant, race};
 use kelpie_epoch::State;
 use kelpie_types::{Map, NodeId};
 use tokio::sync::{Notify, Semaphore};
 
 use crate::envelope::{Echo, Ping};
 use crate::reachability::locked;
-use crate::{Kind, Peers};
+use crate::timing::Path;
+use crate::{CallError, Kind, Peers};
 
 /// How long the direct way is given before another is tried. A busy node must not be taken for a broken link.
 const DIRECT_PATIENCE: Duration = Duration::from_secs(2);
@@ -33,9 +35,14 @@ const PAUSE_MAX: Duration = Duration::from_secs(8);
 /// When everybody is late, this is all the probing that a node adds.
 const SEARCHES_AT_ONCE: usize = 16;
 const SEARCHES_WHEN_CONGESTED: usize = 2;
+/// It doubles after each search in vain for a node that is up, since few of the others may be within reach.
 const RELAYS_PER_SEARCH: usize = 3;
+const RELAYS_PER_SEARCH_MAX: usize = 12;
 /// A relay that answered this recently is likely to be alive, and to have a connection open.
 const RECENT: Duration = Duration::from_secs(2);
+const PROVEN_RELAYS_KEPT: usize = 2;
+/// With fewer nodes down, no log or object depends on one of them.
+const DOWN_NODES_SOUGHT_FROM: usize = 2;
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub(crate) enum Way {
@@ -53,7 +60,13 @@ pub(crate) struct Detours {
     ways: Mutex<Map<NodeId, Way>>,
     /// Spares a healthy cluster's calls that lock.
     has_ways: AtomicBool,
+    /// The last that have worked, newest first. Among many nodes, few may be left that this one reaches.
+    proven_relays: Mutex<Vec<NodeId>>,
+    /// When an echo last came back from each node, by any way.
+    echoed: Mutex<Map<NodeId, Instant>>,
     searches: Semaphore,
+    /// Apart, or the dead of a mass failure would hold up the search for a node that is up.
+    searches_for_down_nodes: Semaphore,
     /// A probe or a watch has ended.
     probed: Notify,
 }
@@ -68,8 +81,9 @@ struct Watch {
 
 impl Detours {
     pub fn new() -> Self {
-        let (watched, ways, has_ways, probed) = Default::default();
-        Self { watched, ways, has_ways, probed, searches: Semaphore::new(SEARCHES_AT_ONCE) }
+        let (watched, ways, has_ways, proven_relays, echoed, probed) = Default::default();
+        let [searches, searches_for_down_nodes] = [SEARCHES_AT_ONCE; 2].map(Semaphore::new);
+        Self { watched, ways, has_ways, proven_relays, echoed, probed, searches, searches_for_down_nodes }
     }
 
     /// Takes note of the way that a probe has `found`, in place of the one in use `before`.
@@ -82,6 +96,12 @@ impl Detours {
     }
 
     fn set_way(&self, node: NodeId, way: Way) {
+        if let Way::Relay(via) = way {
+            let mut proven = locked(&self.proven_relays);
+            proven.retain(|&other| other != via);
+            proven.insert(0, via);
+            proven.truncate(PROVEN_RELAYS_KEPT);
+        }
         let mut ways = locked(&self.ways);
         match way {
             Way::Listed => ways.remove(&node),
@@ -112,7 +132,7 @@ impl Peers {
     /// Says that `node` has failed to answer, so that another way to it is looked for. Cheap to repeat.
     pub fn miss(&self, node: NodeId) {
         self.sound(node);
-        if node == self.me() || !self.may_be_alive(node) {
+        if node == self.me() || !self.is_worth_watching(node) {
             return;
         }
         let mut watched = locked(&self.detours().watched);
@@ -124,9 +144,11 @@ impl Peers {
 
     /// After a call by the way `failed`: waits for the search, and says whether it has found another.
     pub(crate) async fn has_other_way(&self, node: NodeId, failed: &Way) -> bool {
-        let detours = self.detours();
+        // One that is marked down is most likely dead, so no call waits for the search.
+        let (detours, may_be_alive) = (self.detours(), self.may_be_alive(node));
         let outcome = || {
-            let is_due = locked(&detours.watched).get(&node).is_some_and(|it| it.missed && !it.in_vain);
+            let is_due = may_be_alive
+                && locked(&detours.watched).get(&node).is_some_and(|it| it.missed && !it.in_vain);
             if self.way_to(node) != *failed { Some(true) } else { (!is_due).then_some(false) }
         };
         loop {
@@ -162,29 +184,74 @@ impl Peers {
         self.view().is_up(node) || self.0.membership.moved_to(node).is_some()
     }
 
+    fn is_worth_watching(&self, node: NodeId) -> bool {
+        let may_be_needed = || {
+            let view = self.view();
+            let down = view.members.iter().filter(|member| member.state != State::Up);
+            view.member(node).is_some() && down.count() >= DOWN_NODES_SOUGHT_FROM
+        };
+        self.may_be_alive(node) || self.is_relayed(node) || may_be_needed()
+    }
+
+    /// Whether large messages get to the node and back, whatever the epoch says of it. If they do so only by a detour,
+    /// calls take that from now on.
+    pub async fn exchanges_data_with(&self, node: NodeId) -> bool {
+        let present = self.way_to(node);
+        if node == self.me()
+            || self.has_exchanged_data_with(node, RECENT)
+            || self.carries_data(present.clone(), node, DETOUR_PATIENCE).await
+        {
+            return true;
+        }
+        let Some(way) = self.find_detour(node, &present, RELAYS_PER_SEARCH_MAX).await else { return false };
+        self.detours().set_way(node, way);
+        self.miss(node);
+        true
+    }
+
+    /// Whether that has been shown so lately, by this node's own probes.
+    pub fn has_exchanged_data_with(&self, node: NodeId, within: Duration) -> bool {
+        locked(&self.detours().echoed).get(&node).is_some_and(|&at| at + within > self.rt().now())
+    }
+
+    /// Whether large messages fail to get to the node and back with no relay. Those who ask at once share one echo.
+    pub async fn loses_data_to(&self, node: NodeId) -> bool {
+        // A full lane or a busy node says nothing about the link.
+        node != self.me()
+            && self.shared_ping(node, Path::Echo, DETOUR_PATIENCE).await == Err(CallError::TimedOut)
+    }
+
+    pub(crate) async fn echo_directly(&self, node: NodeId, limit: Duration) -> Result<(), CallError> {
+        let way = Some(self.way_to(node)).filter(|way| !matches!(way, Way::Relay(_)));
+        self.echo(way.unwrap_or(Way::Listed), node, limit).await
+    }
+
     /// Probes the node again and again, for as long as it needs a detour or calls to it fail.
     async fn watch(self, node: NodeId) {
         let detours = self.detours();
         // A link that has needed a detour is taken to be broken until it answers, even while no detour works.
-        let (mut pause, mut is_broken) = (PAUSE, false);
+        let (mut pause, mut is_broken, mut relays) = (PAUSE, false, RELAYS_PER_SEARCH);
         loop {
             let before = self.way_to(node);
             let share = if self.is_congested() { SEARCHES_AT_ONCE / SEARCHES_WHEN_CONGESTED } else { 1 };
-            let turn = if before == Way::Listed {
-                detours.searches.acquire_many(share as u32).await.ok()
-            } else {
-                None
-            };
-            if !self.may_be_alive(node) {
+            let searches =
+                if self.may_be_alive(node) { &detours.searches } else { &detours.searches_for_down_nodes };
+            let turn =
+                if before == Way::Listed { searches.acquire_many(share as u32).await.ok() } else { None };
+            if !self.is_worth_watching(node) {
                 break;
             }
-            let found = self.probe(node, &before, is_broken).await;
+            let found = self.probe(node, &before, is_broken, relays).await;
             drop(turn);
+            let widens = found.is_none() && self.may_be_alive(node) && !self.is_congested();
+            relays = if widens { (2 * relays).min(RELAYS_PER_SEARCH_MAX) } else { RELAYS_PER_SEARCH };
             let way = found.clone().unwrap_or(Way::Listed);
             if way != before {
                 tracing::info!(node = self.view().name_of(node), ?way, "the way to a node has changed");
             }
-            is_broken = found.as_ref().map_or(is_broken, |way| matches!(way, Way::Relay(_)));
+            is_broken = found
+                .as_ref()
+                .map_or(is_broken && self.may_be_alive(node), |way| matches!(way, Way::Relay(_)));
             let may_be_dead = found.is_none() && !is_broken;
             detours.record(node, &before, found);
             self.back_off(if may_be_dead { pause } else { PAUSE }).await;
@@ -198,7 +265,7 @@ impl Peers {
     }
 
     /// The best way by which the node answers.
-    async fn probe(&self, node: NodeId, present: &Way, is_broken: bool) -> Option<Way> {
+    async fn probe(&self, node: NodeId, present: &Way, is_broken: bool, relays: usize) -> Option<Way> {
         let listed = async {
             let (began, limit) = (self.rt().now(), DIRECT_PATIENCE + 3 * DETOUR_PATIENCE);
             let answers = self.ping_by(Way::Listed, node, limit).await;
@@ -213,7 +280,7 @@ impl Peers {
             if *present == Way::Listed && !is_broken {
                 self.outwait(node, DIRECT_PATIENCE).await;
             }
-            let way = self.find_detour(node, present).await?;
+            let way = self.find_detour(node, present, relays).await?;
             Some(if self.carries_data(Way::Listed, node, LAST_CHANCE).await { Way::Listed } else { way })
         };
         let found = race(listed, detour).await;
@@ -223,7 +290,7 @@ impl Peers {
         found
     }
 
-    async fn find_detour(&self, node: NodeId, present: &Way) -> Option<Way> {
+    async fn find_detour(&self, node: NodeId, present: &Way, relays: usize) -> Option<Way> {
         let moved = self.0.membership.moved_to(node).map(Way::Moved);
         let kept = matches!(present, Way::Relay(_)).then(|| present.clone());
         let if_it_works =
@@ -234,9 +301,18 @@ impl Peers {
             }
         }
         // Several, since one may be cut off too, and a search that fails isn't repeated until a call does.
-        let drawn: BTreeSet<_> =
-            (0..RELAYS_PER_SEARCH).filter_map(|_| self.draw_relay(node, present)).collect();
-        let mut tries: FuturesUnordered<_> = drawn.into_iter().map(Way::Relay).map(&if_it_works).collect();
+        let drawn: BTreeSet<_> = (0..relays).filter_map(|_| self.draw_relay(node, present)).collect();
+        // Whatever the epoch says of them, since a node that is cut off hears of no newer one until it has a relay.
+        let mut proven = locked(&self.detours().proven_relays).clone();
+        proven.retain(|via| *via != node && !drawn.contains(via) && Way::Relay(*via) != *present);
+        let try_relay = async |via| {
+            // They go last, or one relay would end up with all of this node's detours.
+            if !drawn.contains(&via) {
+                self.rt().sleep(PROMPT).await;
+            }
+            if_it_works(Way::Relay(via)).await
+        };
+        let mut tries: FuturesUnordered<_> = drawn.iter().copied().chain(proven).map(&try_relay).collect();
         while let Some(outcome) = tries.next().await {
             if outcome.is_some() {
                 return outcome;
@@ -268,9 +344,14 @@ impl Peers {
 
     /// Whether large messages get to the node and back.
     async fn echoes(&self, way: Way, node: NodeId, limit: Duration) -> bool {
-        self.send_repeatedly(way, node, &Echo(Bytes::from_static(&FULL_PACKET)), limit + self.slack_for(node))
-            .await
-            .is_ok()
+        self.echo(way, node, limit).await.is_ok()
+    }
+
+    async fn echo(&self, way: Way, node: NodeId, limit: Duration) -> Result<(), CallError> {
+        let echo = Echo(Bytes::from_static(&FULL_PACKET));
+        self.send_repeatedly(way, node, &echo, limit + self.slack_for(node)).await?;
+        locked(&self.detours().echoed).insert(node, self.rt().now());
+        Ok(())
     }
 
     pub(crate) async fn ping_by(&self, way: Way, node: NodeId, patience: Duration) -> bool {

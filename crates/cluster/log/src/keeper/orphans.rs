@@ -26,6 +26,8 @@ const ASK_IDLE_WRITER_AFTER: Duration = Duration::from_secs(120);
 const HOMECOMING_DELAY: Duration = Duration::from_secs(5);
 /// Each keeper waits this much longer than the one before it, so that they don't all step in.
 const STAGGER: Duration = Duration::from_millis(1500);
+/// A writer that is marked down for its network keeps its logs for this long after data has got through to it.
+const SICK_WRITER_TRUSTED_FOR: Duration = Duration::from_secs(10);
 
 #[derive(PartialEq)]
 pub(super) enum Need {
@@ -91,7 +93,11 @@ impl Keeper {
 
     fn heard_writer_within(&self, kept: &Kept, period: Duration) -> bool {
         let view = self.peers.view();
-        let can_write = |writer| view.sickness(writer) != Some(Sickness::Network);
+        let can_write = |writer| {
+            view.sickness(writer) != Some(Sickness::Network)
+                || kept.log.disk().is_some()
+                    && self.peers.has_exchanged_data_with(writer, SICK_WRITER_TRUSTED_FOR)
+        };
         kept.duty.writer.is_some_and(can_write)
             && self.peers.rt().now() - kept.heard_at.max(self.started) < period
     }
@@ -167,6 +173,13 @@ impl Keeper {
     /// Asks an orphan's writer, if the epoch vouches for it, and says whether the log can be left to it.
     pub async fn is_left_to_writer(&self, log: LogId) -> bool {
         let view = self.peers.view();
+        let writer = self.logs.borrow().get(&log).and_then(|kept| kept.duty.writer);
+        if let Some(writer) = writer.filter(|&node| view.sickness(node) == Some(Sickness::Network)) {
+            // Its data may get through by a detour, and then its guest would only take the log back.
+            return log.disk().is_some()
+                && self.peers.exchanges_data_with(writer).await
+                && !self.is_orphan(log);
+        }
         let writer_and_need = self.logs.borrow().get(&log).and_then(|kept| {
             let is_this_process = kept.duty.promised.life == self.life;
             let is_alive = is_this_process || self.epoch_vouches_for_writer(kept, &view);

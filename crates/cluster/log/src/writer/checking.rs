@@ -21,6 +21,8 @@ use crate::roster::{Seat, quorum_size};
 /// A writer has this many tries, this far apart, to show that it isn't cut off.
 const TRIES: u32 = 4;
 const RETRY: Duration = Duration::from_millis(250);
+/// A keeper that answers this soon has time for an echo within the same try.
+const PROMPT: Duration = Duration::from_millis(50);
 const RESTART_RETRY: Duration = Duration::from_millis(700);
 
 impl Writer {
@@ -78,7 +80,7 @@ impl Shared {
                 // In a task, so that a refusal is acted on even if it comes after the majority.
                 let (this, sender) = (self.clone(), sender.clone());
                 self.rt().spawn(async move {
-                    if this.check(seat, true).await {
+                    if this.is_in_reach(seat).await {
                         _ = sender.unbounded_send(seat);
                     }
                 });
@@ -138,6 +140,17 @@ impl Shared {
             lacking -= usize::from(answer.is_some_and(|replies| replies == [Ok(())]));
         }
         !self.is_deposed()
+    }
+
+    /// Whether the seat's node answers with no relay, and could send records too.
+    async fn is_in_reach(&self, seat: Seat) -> bool {
+        let (peers, began) = (self.logs.peers(), self.rt().now());
+        if !self.check(seat, true).await {
+            return false;
+        }
+        // On a slow link an echo would be late too, and a running guest mustn't lose its disk for that.
+        let is_slow = self.rt().now() - began > PROMPT || peers.is_slow(seat.node);
+        is_slow || !peers.loses_data_to(seat.node).await
     }
 
     /// Says whether the seat's node answered at all.

@@ -29,6 +29,8 @@ pub(crate) enum Path {
     Around,
     /// The direct way, only to time it.
     Sounding,
+    /// The direct way, with a large message in each direction.
+    Echo,
 }
 
 type SharedPing = Shared<Local<'static, Result<(), CallError>>>;
@@ -130,6 +132,7 @@ impl Peers {
                         let answer = this.rt().timeout(limit, this.send(Way::Listed, node, &Ping, None));
                         answer.await.unwrap_or(Err(CallError::TimedOut))
                     }
+                    Path::Echo => this.echo_directly(node, limit).await,
                     Path::Around => {
                         this.call_around(node, Ping, limit + this.slack().min(this.slack_for(node))).await
                     }

@@ -6,6 +6,7 @@ use futures::FutureExt;
 use futures::future::join;
 use kelpie_catalog::Fate;
 use kelpie_env::race;
+use kelpie_epoch::Sickness;
 use kelpie_log::TakeoverError;
 use kelpie_node_api::Refusal;
 use kelpie_peers::{UnlessDead, policy};
@@ -224,7 +225,8 @@ impl Disk {
         };
         // Relays to some keepers may have got this node its answers before it has missed the rest.
         let lost_it_that_way = self.session.borrow().as_ref().is_some_and(|it| it.writer.was_found_cut_off());
-        let cut_off = cut_off || lost_it_that_way;
+        let is_sick = peers.view().sickness(peers.me()) == Some(Sickness::Network);
+        let cut_off = cut_off || lost_it_that_way || is_sick;
         // It answered a moment ago, though perhaps slowly, or only by way of others. If this gives up on it, it may
         // give this node's disk away, or a newcomer that should have been refused may go without an answer.
         match peers.call(writer, Yield { disk: self.id, resuming, cut_off }).await {

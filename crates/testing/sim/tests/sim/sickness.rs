@@ -288,10 +288,11 @@ fn a_bare_name_is_taken_from_a_node_that_sends_no_data_even_if_its_drive_has_sta
     assert!(times.iter().all(|&took| took < secs(5)), "{times:?}");
 }
 
-// Known issue: bug 2405.
+/// Bug 2405.
 #[test]
-#[should_panic(expected = "InUse")]
-fn a_bare_name_is_taken_from_a_node_that_receives_no_data() {
-    let took = time_to_move_a_vm(Filter::IncomingLarge, 0, false, false);
-    assert!(took < secs(5), "{took:?}");
+fn a_disk_is_taken_from_a_node_that_receives_no_data() {
+    for (seed, is_reserved) in (0..5).flat_map(|seed| [(seed, false), (seed, true)]) {
+        let took = time_to_move_a_vm(Filter::IncomingLarge, seed, false, is_reserved);
+        assert!(took < secs(5), "seed {seed}, reserved {is_reserved}: {took:?}");
+    }
 }
