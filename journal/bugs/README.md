@@ -627,7 +627,7 @@ Each bug that isn't fixed is among the [known issues](../../README.md#known-issu
 | [2402](2402-late-host-is-erased-too-soon.md) | a host that boots during a resume is erased before its writes are copied | fixed |
 | [2403](2403-ghosts-erase-before-they-learn.md) | ghosts erase the real cluster's data before they get its epoch | fixed |
 | [2404](2404-newcomers-wait-for-each-other.md) | three emptied hosts don't join after `accept-loss` | fixed |
-| [2405](2405-partly-cut-off-gateway-keeps-its-disk.md) | a gateway that is partly cut off keeps its disk for over 5 s | **open** |
+| [2405](2405-partly-cut-off-gateway-keeps-its-disk.md) | a gateway that is partly cut off keeps its disk for over 5 s | fixed |
 | [2406](2406-old-loss-forks-an-idle-disk.md) | an idle disk that had lost data waits for a choice after a restore | fixed |
 | [2407](2407-returning-absentees-count-as-lost.md) | one loss while absent hosts are being seated again takes `accept-loss` | fixed |
 | [2408](2408-url-connections-on-other-threads.md) | with several gateway threads, connections by URLs escaped their limit in the simulator | fixed |
@@ -717,14 +717,14 @@ Each bug that isn't fixed is among the [known issues](../../README.md#known-issu
 | [2861](2861-mirrors-wait-for-each-other.md) | two sites that mirror to each other could deadlock | fixed |
 | [2862](2862-damaged-list-of-drives.md) | a node with a damaged list of drives didn't start, and named no way out | fixed |
 | [2863](2863-older-image-with-later-xml.md) | an older image was restored with the last save's XML, or after an edit that Kelpie advised | fixed |
-| [2864](2864-forced-attach-is-late.md) | a forced attach can take over 5 s on a fast network | **open** |
+| [2864](2864-forced-attach-is-late.md) | a forced attach can take over 5 s on a fast network | fixed |
 | [2865](2865-removal-counts-on-a-drive-that-opens.md) | a removal counted on a torn drive that opened while it was examined | fixed |
 | [2866](2866-survivor-is-left-out-of-a-removal.md) | a survivor is left out of a removal, and refuses the era that follows | **open** |
 | [2870](2870-a-jammed-lane-gets-no-detour.md) | a migration's destination gets errors if its one link to the source loses large packets | fixed |
-| [2871](2871-a-relayed-gateway-loses-its-disks-when-marked-sick.md) | a gateway that is served by way of others loses its disks when it is marked sick | **open** |
+| [2871](2871-a-relayed-gateway-loses-its-disks-when-marked-sick.md) | a gateway that is served by way of others loses its disks when it is marked sick | fixed |
 | [2872](2872-commands-miss-a-gateway-that-is-marked-down.md) | commands don't reach a gateway that is marked down and serves by way of one host | fixed |
-| [2873](2873-a-gateway-misses-its-only-relays-return.md) | a gateway doesn't hear that its only relay is back | **open** |
-| [2874](2874-a-last-holder-is-marked-down-for-two-links.md) | a last holder with two broken links is marked down, and isn't read from | **open** |
+| [2873](2873-a-gateway-misses-its-only-relays-return.md) | a gateway doesn't hear that its only relay is back | fixed |
+| [2874](2874-a-last-holder-is-marked-down-for-two-links.md) | a last holder with two broken links is marked down, and isn't read from | fixed |
 | [2880](2880-mirror-over-a-lost-map.md) | `mirror` reports a copy that can't be read, after the second site lost a page of its map | fixed |
 | [2881](2881-restore-ends-tokens.md) | a restore to before a change of the secret ends every older token | **open** |
 | [3000](3000-hosts-that-go-back-whole.md) | hosts that go back whole, with their anchors, can bring old data back | **open** |
@@ -771,6 +771,7 @@ Each bug that isn't fixed is among the [known issues](../../README.md#known-issu
 | [3540](3540-lookup-waits-for-a-detour.md) | a takeover across a cut first waits 3 s to look the disk's name up | fixed |
 | [3541](3541-torn-overwrite-refuses-a-removal.md) | after a power cut during write-back, a harmless removal can be refused | **open** |
 | [3600](3600-survivor-points-restored-homes-away.md) | a node that runs on through a restore has restored homes drop their logs | fixed |
+| [3620](3620-a-new-address-leaves-a-node-down.md) | a running host whose address changes stays down | fixed |
 | [3780](3780-text-files-read-in-many-ways.md) | an NBD key file with a byte order mark is accepted, and its first key never works | fixed |
 | [3781](3781-desktops-files-in-an-archive.md) | an archive of one image is refused for its desktop's own files | fixed |
 | [3782](3782-full-data-directory-has-no-metric.md) | a full data directory has no metric or alert | fixed |
