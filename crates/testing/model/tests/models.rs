@@ -76,6 +76,18 @@ fn a_writer_that_runs_through_a_restore_replaces_no_block() {
 }
 
 #[test]
+fn gateway_only_nodes_count_in_no_sum() {
+    holds(kelpie_model::roles::SUITE);
+    needs_its_rules(kelpie_model::roles::SUITE);
+}
+
+#[test]
+fn a_node_without_its_log_device_loses_nothing() {
+    holds(kelpie_model::log_devices::SUITE);
+    needs_its_rules(kelpie_model::log_devices::SUITE);
+}
+
+#[test]
 fn revocations_hold_and_need_their_rules() {
     holds(kelpie_model::revocations::SUITE);
     needs_its_rules(kelpie_model::revocations::SUITE);
