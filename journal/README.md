@@ -50,6 +50,7 @@ Each has the problem, the options and their figures, what was chosen, and what w
 | [one-call](one-call.md) | a policy for each kind of call, and one owner of the estimates of lateness |
 | [lost-messages](lost-messages.md) | asking whether a late call is still running, and the fault tests that had been eased |
 | [emptied-founder](emptied-founder.md) | a cluster that was founded by mistake is given up |
+| [gateway-only](gateway-only.md) | members that count in no sum, by being in another list |
 | [removing-nodes](removing-nodes.md) | saying what a removal costs, and undoing it |
 | [two-racks](two-racks.md) | a warning, and appends that span racks |
 | [overload](overload.md) | queues that outgrew their timeouts; the memory bound; a host that is short of CPU |

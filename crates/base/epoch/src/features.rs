@@ -35,6 +35,8 @@ pub enum Feature {
     WaryKeepers,
     /// A command may pass over the withdrawal of a part at a removed node, which a disk's writer must allow for.
     QuietWithdrawals,
+    /// Members with no weight, which older releases would take for storage nodes.
+    GatewayOnlyNodes,
 }
 
 impl Feature {
@@ -49,6 +51,7 @@ impl Feature {
             Self::Machines | Self::Devices => 12,
             Self::StripedDisks => 12,
             Self::WaryKeepers => 12,
+            Self::GatewayOnlyNodes => 12,
             Self::QuietWithdrawals => 12,
             Self::LeakedSecrets | Self::FreshTokens => 12,
         }

@@ -96,9 +96,20 @@ pub struct Member {
 }
 
 impl Member {
+    /// Whether it only serves guests. It has no weight of either kind, since a member's layout has no room for a role.
+    /// Any other has had an automatic weight ever since it joined.
+    pub fn is_gateway_only(&self) -> bool {
+        (self.weight, self.auto_weight) == (0, 0)
+    }
+
     /// Whether it has a share of the data. One that is down keeps its share, since it may soon be back.
     pub fn takes_data(&self) -> bool {
-        self.state != State::Out && !self.draining
+        !self.is_gateway_only() && !self.is_leaving()
+    }
+
+    /// Whether it can be removed while it runs.
+    pub fn is_leaving(&self) -> bool {
+        self.state == State::Out || self.draining
     }
 }
 
@@ -206,8 +217,11 @@ impl Losses {
 pub struct Epoch {
     pub cluster: ClusterId,
     pub number: u64,
-    /// Sorted by id.
+    /// The storage nodes, sorted by id. Every sum of hosts or losses, and every search for data, is over these.
     pub members: Vec<Member>,
+    /// The gateway-only nodes, sorted by id. They are stored [among the members](Self::with_roles_merged).
+    #[serde(skip)]
+    pub gateways: Vec<Member>,
     pub voters: Vec<NodeId>,
     /// So many nodes are down that re-copying is suspended.
     pub mass_failure: bool,
@@ -249,8 +263,39 @@ impl Epoch {
         self.voters.iter().filter_map(|&voter| self.member(voter))
     }
 
+    /// The nodes of both roles, for whatever concerns guests or binds every process. Storage nodes come first.
+    pub fn everybody(&self) -> impl Iterator<Item = &Member> + Clone {
+        self.members.iter().chain(&self.gateways)
+    }
+
+    pub fn node_count(&self) -> usize {
+        self.members.len() + self.gateways.len()
+    }
+
+    /// Of either role.
     pub fn member(&self, id: NodeId) -> Option<&Member> {
-        self.members.binary_search_by_key(&id, |member| member.id).ok().map(|index| &self.members[index])
+        self.storage_member(id).or_else(|| find(&self.gateways, id))
+    }
+
+    pub fn storage_member(&self, id: NodeId) -> Option<&Member> {
+        find(&self.members, id)
+    }
+
+    pub fn is_gateway_only(&self, id: NodeId) -> bool {
+        find(&self.gateways, id).is_some()
+    }
+
+    /// As it is stored and sent, with the nodes of both roles in `members`.
+    pub fn with_roles_merged(mut self) -> Self {
+        self.members.append(&mut self.gateways);
+        self.members.sort_by_key(|member| member.id);
+        self
+    }
+
+    /// Undoes that.
+    pub fn with_roles_apart(mut self) -> Self {
+        self.gateways.extend(self.members.extract_if(.., |member| member.is_gateway_only()));
+        self
     }
 
     /// It changes when the node's host reboots, or its files are found to have changed.
@@ -258,8 +303,9 @@ impl Epoch {
         self.member(id).map(|member| member.keeper_incarnation)
     }
 
+    /// Of either role.
     pub fn named(&self, name: &str) -> Option<&Member> {
-        self.members.iter().find(|member| member.name == name)
+        self.everybody().find(|member| member.name == name)
     }
 
     pub fn is_up(&self, id: NodeId) -> bool {
@@ -306,7 +352,9 @@ impl Epoch {
     /// empty folder doesn't show that the old one is gone: its file system may just not be mounted. After a node has
     /// changed hosts, one host may have two copies of something, so each folder counts as a host.
     pub fn is_third_replacement(&self, member: &Member, others: &[&Member]) -> bool {
-        let is_counted_on = |it: &Member| it.state != State::Out || self.losses.folders.contains_key(&it.id);
+        let is_counted_on = |it: &Member| {
+            !it.is_gateway_only() && (it.state != State::Out || self.losses.folders.contains_key(&it.id))
+        };
         let earlier = self.losses.folders.iter().filter(|&(&node, _)| self.is_replaced(node));
         let mut folders: Vec<_> = earlier.map(|(_, host)| host).collect();
         folders.extend(others.iter().filter(|it| is_counted_on(it)).map(|it| &it.host));
@@ -337,9 +385,9 @@ impl Epoch {
     /// Whether going on to this epoch from the `earlier` could cost a write that was saved in that: it has removed a
     /// node, accepted a loss, or replaced as many folders as a write has copies.
     pub fn gives_up_more_than(&self, earlier: &Epoch) -> bool {
-        self.removed.len() > earlier.removed.len()
+        self.removed.iter().filter(|&&node| !earlier.is_gateway_only(node)).count() > earlier.removed.len()
             || self.losses_accepted > earlier.losses_accepted
-            || self.replaced.iter().filter(|&&node| earlier.member(node).is_some()).count() >= COPIES
+            || self.replaced.iter().filter(|&&node| earlier.storage_member(node).is_some()).count() >= COPIES
     }
 
     /// Whether health has been ok, since that epoch, while the node was out, removed or replaced. Every log had left
@@ -358,6 +406,10 @@ impl Epoch {
     pub fn name_of(&self, id: NodeId) -> String {
         self.member(id).map_or_else(|| id.to_string(), |member| member.name.clone())
     }
+}
+
+fn find(sorted: &[Member], id: NodeId) -> Option<&Member> {
+    sorted.binary_search_by_key(&id, |member| member.id).ok().map(|index| &sorted[index])
 }
 
 /// Whether an epoch may have been followed by another, unknown to all its `voters` who answer, if so many of

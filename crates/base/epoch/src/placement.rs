@@ -241,6 +241,14 @@ impl Table {
         self.spread(&scored, count).0.iter().map(|candidate| candidate.id).collect()
     }
 
+    /// The seed of the storage node whose keepers a gateway-only node shares. Going round the ring from the gateway's own
+    /// seed would crowd the nodes that follow the longest gaps.
+    fn partner_of(&self, gateway: u64) -> u64 {
+        let placed = self.tickets.iter().zip(&self.candidates).filter(|(_, it)| it.is(Among::All));
+        let seeds = placed.map(|(ticket, _)| ticket.seed);
+        seeds.max_by_key(|seed| xxh3_64(&(seed ^ gateway).to_le_bytes())).unwrap_or(gateway)
+    }
+
     fn spread<'a>(&self, scored: &[(f64, &'a Candidate)], count: usize) -> (Picked<'a>, bool) {
         const HOST_TAKEN: usize = usize::MAX;
         let (mut picked, mut certain) = (Picked::new(), true);
@@ -297,9 +305,14 @@ impl View {
     }
 
     /// Who should keep the logs that follow a gateway, if that is a member: itself first, unless it is leaving.
+    /// A gateway-only node shares a storage node's keepers.
     pub fn keepers_near(&self, gateway: NodeId) -> Option<Nodes> {
-        let name = &self.member(gateway)?.name;
-        let pick = |among| self.table.pick_from_ring(xxh3_64(name.as_bytes()), KEEPERS, among);
+        let member = self.member(gateway)?;
+        let pick = |among| {
+            let seed = xxh3_64(member.name.as_bytes());
+            let origin = if member.is_gateway_only() { self.table.partner_of(seed) } else { seed };
+            self.table.pick_from_ring(origin, KEEPERS, among)
+        };
         Some(self.table.near.borrow_mut().entry(gateway).or_insert_with(|| self.keepers_by(pick)).clone())
     }
 

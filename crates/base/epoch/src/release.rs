@@ -52,6 +52,6 @@ impl Epoch {
     }
 
     fn counted_members(&self) -> impl Iterator<Item = &Member> {
-        self.members.iter().filter(|member| member.state != State::Out)
+        self.everybody().filter(|member| member.state != State::Out)
     }
 }

@@ -143,6 +143,9 @@ pub struct NodeStatus {
     pub address: String,
     pub host: String,
     pub rack: String,
+    /// It serves guests, and has no votes, logs or objects.
+    #[serde(default)]
+    pub gateway_only: bool,
     pub draining: bool,
     pub maintenance: bool,
     /// The release that it ran at its latest known start, unless that was before 0.2.0.
@@ -311,6 +314,14 @@ impl CheckReport {
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct NodeMetrics {
     pub epoch: u64,
+    #[serde(default)]
+    pub is_gateway_only: bool,
+    /// The gateway-only nodes, as the epoch has them.
+    #[serde(default)]
+    pub gateways_up: u64,
+    #[serde(default)]
+    pub gateways_down: u64,
+    /// These two count storage nodes.
     pub nodes_up: u64,
     /// With this node's neighbours that it can't hear, since without most voters the epoch can't change.
     pub nodes_down: u64,

@@ -58,8 +58,10 @@ impl Space {
             disks: disks.len() as u64,
             unmeasured_disks: disks.iter().filter(|disk| disk.usage.is_none()).count() as u64,
             hosts: free.hosts().count() as u64,
-            silent_nodes: nodes.iter().filter(|it| it.state != NodeState::Out && !it.has_figures()).count()
-                as u64,
+            silent_nodes: nodes
+                .iter()
+                .filter(|it| it.state != NodeState::Out && !it.gateway_only && !it.has_figures())
+                .count() as u64,
             hosts_losable_at_once: match status.health {
                 Health::Ok => COPIES as u64 - 1,
                 Health::Degraded => (COPIES as u64 - 1).saturating_sub(status.hosts_short_of_copies.max(1)),
@@ -82,7 +84,9 @@ impl Space {
 /// Of the nodes that take data, and have a figure.
 fn capacity(nodes: &[NodeStatus], figure: impl Fn(&NodeStatus) -> Option<(&str, u64)>) -> Capacity<'_> {
     let mut capacity = Capacity::default();
-    for node in nodes.iter().filter(|node| node.state != NodeState::Out && !node.draining) {
+    for node in
+        nodes.iter().filter(|node| node.state != NodeState::Out && !node.draining && !node.gateway_only)
+    {
         if let Some((rack, bytes)) = figure(node) {
             capacity.add(rack, &node.host, bytes);
         }

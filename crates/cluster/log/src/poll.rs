@@ -84,7 +84,7 @@ impl Logs {
         let mut to_ask = self.0.keeper_hints.get(log).unwrap_or_default().into_vec();
         to_ask.extend(view.keepers(log.partition()));
         // It costs no message, and this node may be a keeper that the homes haven't heard of.
-        to_ask.push(self.peers().me());
+        to_ask.extend(Some(self.peers().me()).filter(|&me| !view.is_gateway_only(me)));
         let mut wider = [Widening::RunnersUp, Widening::Everybody].into_iter();
         let (mut broadcast, mut stop_at, mut is_asking_further) = (None, None, false);
         loop {

@@ -14,6 +14,7 @@ use crate::downtime::Downtime;
 use crate::draft::Draft;
 use crate::ledger::{Delta, Ledger};
 use crate::quorum::QUORUM;
+use crate::roles::check_role;
 use crate::verdict::{self, Accusations};
 use crate::wire::{Sender, Suspects, Wish};
 
@@ -140,7 +141,8 @@ impl Agenda {
 
     fn accusations_of(&self, ledger: &Ledger, accused: fn(&Suspects) -> Vec<NodeId>) -> Accusations {
         let mut accusations = Accusations::new();
-        for (&accuser, report) in self.reports.iter().filter(|(id, _)| ledger.member(**id).is_some()) {
+        for (&accuser, report) in self.reports.iter().filter(|(id, _)| ledger.storage_member(**id).is_some())
+        {
             for suspect in accused(&report.suspects) {
                 if ledger.is_up(suspect) && report.seen >= ledger.changed(suspect) {
                     accusations.entry(suspect).or_default().insert(accuser);
@@ -197,7 +199,7 @@ impl Agenda {
         if ledger.name_if_usurping(entry.id, &entry.name).is_some() {
             return;
         }
-        if draft.must_keep_waiting(entry) {
+        if draft.must_keep_waiting(entry) || check_role(ledger, entry).is_err() {
             return;
         }
         let state = match (ledger.member(entry.id).map(|listed| listed.state), entry.state) {
@@ -264,11 +266,17 @@ impl Agenda {
     fn grant_wishes(&self, draft: &mut Draft, ledger: &Ledger, now: Instant) -> bool {
         let ordered = self.next_order(ledger).is_some_and(|(id, request)| draft.order(id, request).is_ok());
         let (mut advance, mut changes_member) = (false, false);
+        let (mut changes_storage, mut changes_gateway) = (false, false);
         for petition in self.petitions.values() {
             match &petition.wish {
                 Wish::Announce(entry) => {
                     self.announce(draft, ledger, entry, petition, now);
-                    changes_member |= draft.has_touched(entry.id) && ledger.named(&entry.name).is_some();
+                    if entry.is_gateway_only() {
+                        changes_gateway |= draft.has_touched(entry.id);
+                    } else if draft.has_touched(entry.id) {
+                        changes_storage = true;
+                        changes_member |= ledger.named(&entry.name).is_some();
+                    }
                 }
                 Wish::Advance => advance |= petition.seen == ledger.number,
                 Wish::Order { .. } => {}
@@ -276,7 +284,15 @@ impl Agenda {
         }
         let gathered = now - self.epoch_since >= GATHER_PER_MEMBER * ledger.members.len() as u32;
         let may_wait = !changes_member && now < self.next_join_at;
-        ordered || advance || (gathered && !may_wait && !draft.is_empty())
+        ordered
+            || advance
+            || (changes_storage && gathered && !may_wait)
+            || (changes_gateway && self.is_batch_of_gateways_due(ledger, now))
+    }
+
+    /// No data waits for an epoch that changes only gateways, so those come the more seldom the more there are.
+    fn is_batch_of_gateways_due(&self, ledger: &Ledger, now: Instant) -> bool {
+        now - self.epoch_since >= GATHER_PER_MEMBER * ledger.node_count() as u32
     }
 
     fn mark_down(
@@ -300,6 +316,8 @@ impl Agenda {
         if now - *self.condemned_since.get_or_insert(now) < SETTLE {
             return false;
         }
+        let is_due = self.is_batch_of_gateways_due(ledger, now)
+            || !condemned.iter().all(|&node| ledger.is_gateway_only(node));
         let (gone, running): (Vec<_>, Vec<_>) = condemned.into_iter().partition(is_gone);
         // A node that has just announced itself is alive, whatever was true of its last life.
         for node in gone {
@@ -316,7 +334,7 @@ impl Agenda {
                 false => draft.mark_sick(node, Sickness::Network),
             }
         }
-        true
+        is_due
     }
 
     fn mark_out(&self, draft: &mut Draft, ledger: &Ledger, accusations: &Accusations, now: Instant) -> bool {
@@ -332,7 +350,7 @@ impl Agenda {
         for node in self.downtime.overdue(now) {
             if !is_needed(node) && !draft.has_touched(node) && draft.can_replace(node) {
                 draft.set_state(node, State::Out);
-                any = true;
+                any |= !ledger.is_gateway_only(node) || self.is_batch_of_gateways_due(ledger, now);
             }
         }
         any

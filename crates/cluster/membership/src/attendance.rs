@@ -40,7 +40,7 @@ impl Attendance {
     pub fn new(ledger: &Ledger, me: NodeId) -> Self {
         let mut unheard = BTreeSet::from_iter(ledger.counted_hosts().into_iter().cloned());
         let hosts = unheard.len();
-        if let Some(me) = ledger.member(me) {
+        if let Some(me) = ledger.storage_member(me) {
             unheard.remove(&me.host);
         }
         Self { hosts, unheard }
@@ -61,8 +61,10 @@ impl Node {
     pub fn note_attendance(&self, peer: &Sender) {
         let (ledger, mut attendance) = (self.ledger(), self.attendance.borrow_mut());
         let Some(member) = ledger.member(peer.node).or_else(|| ledger.named(&peer.name)) else { return };
-        let is_new_host =
-            ledger.lineage(peer.epoch()) == Lineage::Ancestor && attendance.unheard.remove(&member.host);
+        // A gateway may share its host with a storage node, and knows nothing of that one's folder.
+        let is_new_host = !member.is_gateway_only()
+            && ledger.lineage(peer.epoch()) == Lineage::Ancestor
+            && attendance.unheard.remove(&member.host);
         drop(attendance);
         if is_new_host {
             self.post_bulletin();
@@ -79,7 +81,7 @@ impl Node {
     /// operator's word a quorum hears them all. But a minority never stands for the cluster.
     pub fn vote_awaits_hosts(&self, given_up: &[NodeId]) -> bool {
         let (ledger, attendance) = (self.ledger(), self.attendance.borrow());
-        let excused = given_up.iter().chain(&ledger.voters).filter_map(|&node| ledger.member(node));
+        let excused = given_up.iter().chain(&ledger.voters).filter_map(|&node| ledger.storage_member(node));
         let excused = BTreeSet::from_iter(excused.map(|it| &it.host));
         let unheard = attendance.unheard.iter().filter(|host| !excused.contains(host)).count();
         let are_enough = may_restart_without(unheard, attendance.hosts)
@@ -100,7 +102,8 @@ impl Node {
 
     /// Each node begins with the members that follow it, so that no host is greeted by all at once.
     pub async fn seek_hosts(self: Rc<Self>) {
-        let is_wanted = || self.holds_up_takeovers() || (self.config.trust_drives && self.awaits_hosts());
+        let seeks_attestation = self.config.trust_drives && !self.config.gateway_only;
+        let is_wanted = || self.holds_up_takeovers() || (seeks_attestation && self.awaits_hosts());
         let mut last = self.identity.node;
         loop {
             self.changed.until(|| is_wanted().then_some(())).await;

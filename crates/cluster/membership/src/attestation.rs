@@ -132,6 +132,15 @@ impl Node {
                 && (margin == Margin::Kept || self.send_waivers(from, &lives).await)
         };
         let all_are_attested = !join_all(eligible.iter().map(attest)).await.contains(&false);
+        if margin == Margin::Waived {
+            // They take logs over too. One that misses this waits until a keeper has done so.
+            let ledger = self.ledger();
+            let up = ledger.gateways.iter().filter(|it| ledger.is_up(it.id));
+            join_all(up.map(async |it| {
+                self.ask_briefly(&self.address_of(it), Ask::WaiveMargin(lives.clone())).await
+            }))
+            .await;
+        }
         all_are_attested.then_some(()).ok_or(RequestError::Unknown)
     }
 

@@ -92,7 +92,11 @@ impl Contents {
         if let Ok(Some(cluster)) = self.cluster() {
             self.check_files(cluster)?;
         }
-        let (format, record) = peek_with_format(env).await?.unzip();
+        let found = peek_with_format(env).await;
+        // Before a damaged identity is refused, since `--rejoin` goes on from there.
+        let is_used = self.has_logs || self.has_store || !matches!(found, Ok(None));
+        crate::roles::check_folder(&*env.folder, config, is_used).await?;
+        let (format, record) = found?.unzip();
         if let Some(record) = &record {
             if let Some(found) =
                 format.filter(|&it| it < config.release.oldest_format && record.ledger.number > 0)

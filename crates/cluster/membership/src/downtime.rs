@@ -45,7 +45,7 @@ impl Downtime {
     pub fn follow(&mut self, epoch: &Ledger, now: Instant) {
         let before = std::mem::take(&mut self.down);
         let planned = std::mem::take(&mut self.in_maintenance);
-        for member in epoch.members.iter().filter(|member| member.state == State::Down) {
+        for member in epoch.everybody().filter(|member| member.state == State::Down) {
             let since = before.get(&member.id).copied();
             if since.is_none() && !member.maintenance {
                 self.falls.entry(member.id).or_default().push(now);

@@ -53,10 +53,6 @@ impl<'a> Draft<'a> {
         }
     }
 
-    pub fn is_empty(&self) -> bool {
-        self.edits.is_empty() && self.receipt.is_none()
-    }
-
     pub fn has_touched(&self, node: NodeId) -> bool {
         self.edits.contains_key(&node)
     }
@@ -65,14 +61,15 @@ impl<'a> Draft<'a> {
         self.edits.get(&node).map_or_else(|| self.base.member(node), Option::as_ref)
     }
 
+    /// The storage nodes.
     fn members(&self) -> impl Iterator<Item = &Member> {
         let untouched = self.base.members.iter().filter(|member| !self.has_touched(member.id));
-        untouched.chain(self.edits.values().flatten())
+        untouched.chain(self.edits.values().flatten().filter(|member| !member.is_gateway_only()))
     }
 
     /// It looks at the edits only for a match, since after a power cut it is asked about every member.
     pub fn named(&self, name: &str) -> Option<&Member> {
-        let listed = self.base.members.iter().find(|it| it.name == name && !self.has_touched(it.id));
+        let listed = self.base.everybody().find(|it| it.name == name && !self.has_touched(it.id));
         listed.or_else(|| self.edits.values().flatten().find(|it| it.name == name))
     }
 
@@ -157,7 +154,8 @@ impl<'a> Draft<'a> {
 
     /// One that is down has stopped already.
     fn check_stop(&self, member: &Member) -> Result<(), Objection> {
-        let refusal = self.base.check_stop(&member.host).err().filter(|_| member.state == State::Up);
+        let is_needed = member.state == State::Up && !member.is_gateway_only();
+        let refusal = self.base.check_stop(&member.host).err().filter(|_| is_needed);
         refusal.map_or(Ok(()), |why| Err(Objection::WouldStopDisks { name: member.name.clone(), why }))
     }
 
@@ -201,7 +199,7 @@ impl<'a> Draft<'a> {
             // Every epoch seats the incarnations in which its voters were met.
             Request::ConfirmVoters { .. } => {}
             Request::Reweigh(ref weights) => {
-                for &(node, weight) in weights {
+                for &(node, weight) in weights.iter().filter(|(node, _)| !self.base.is_gateway_only(*node)) {
                     self.edit(node, |member| member.auto_weight = weight);
                 }
             }
@@ -234,6 +232,7 @@ impl<'a> Draft<'a> {
                 self.losses.found = true;
                 self.losses.note_change();
             }
+            Request::ReportDamage { node } if self.base.is_gateway_only(node) => {}
             Request::ReportDamage { node } => {
                 let host = listed(node)?.host.clone();
                 self.losses.suspect(&host);
@@ -272,7 +271,7 @@ impl<'a> Draft<'a> {
     fn losses(&self) -> Losses {
         let mut losses = self.losses.clone();
         let is_being_accepted = losses.accepted && losses.serial != self.base.losses.serial;
-        let counts = |member: &&Member| member.state != State::Out;
+        let counts = |member: &&Member| member.state != State::Out && !member.is_gateway_only();
         for (&node, edit) in &self.edits {
             match (self.base.member(node).filter(counts), edit.as_ref().filter(counts)) {
                 (Some(gone), None) => {
@@ -446,7 +445,7 @@ mod tests {
         assert_eq!(draft.order(1, &everybody), Err(Objection::NobodyLeft));
         let drain = |node| Request::Drain { node: NodeId(node), on: true };
         assert_eq!(draft.order(1, &drain(9)), Err(Objection::NoSuchMember(NodeId(9))));
-        assert!(draft.is_empty());
+        assert!(draft.edits.is_empty() && draft.receipt.is_none());
         assert!(draft.order(1, &drain(0)).is_ok());
         assert_eq!(draft.order(1, &drain(1)), Err(Objection::Needed { name: "n1".into() }));
         assert!(draft.order(1, &Request::Remove { nodes: vec![NodeId(0)] }).is_ok());

@@ -133,7 +133,7 @@ impl Node {
         survivors: &[Member],
     ) -> bool {
         match delta.era.filter(|_| survivors.len() < QUORUM) {
-            Some(era) => self.invite(ledger.apply(delta).members.iter(), era).all(std::future::ready).await,
+            Some(era) => self.invite(ledger.apply(delta).everybody(), era).all(std::future::ready).await,
             None => self.invite_witnesses(ledger, delta).await,
         }
     }
@@ -307,7 +307,11 @@ impl Node {
         let voters: Vec<_> = opinions.iter().filter(differs).map(|it| it.voter.name.clone()).collect();
         if voters.len() >= QUORUM && self.ledger().eras.current() == mine.eras.current() {
             // The stored epoch stays, so that every later start is refused too.
-            self.env.rt.halt(&StartError::Undone { voters }.to_string()).await
+            let refusal = match self.config.gateway_only {
+                true => StartError::GatewayUndone { voters },
+                false => StartError::Undone { voters },
+            };
+            self.env.rt.halt(&refusal.to_string()).await
         }
     }
 

@@ -427,6 +427,7 @@ mod tests {
             convert: true,
             repair_after: Duration::MAX,
             trust_drives: false,
+            gateway_only: false,
             release: Release::this(),
         };
         let env = machine.boot().env();

@@ -77,6 +77,7 @@ impl From<EpochV9> for Epoch {
             cluster: old.cluster,
             number: old.number,
             members: old.members,
+            gateways: Vec::new(),
             voters: old.voters,
             mass_failure: old.mass_failure,
             settings: old.settings,

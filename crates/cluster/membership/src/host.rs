@@ -52,6 +52,7 @@ impl Node {
     /// A node that is added to a renamed machine takes the new hostname, and nothing tells that from another machine.
     pub fn host_problem(&self, ledger: &Ledger) -> Option<String> {
         let (host, Config { name, host: hostname, .. }) = (self.config.host_in(ledger), &self.config);
+        ledger.storage_member(self.identity.node)?;
         let other = &ledger.members.iter().find(|it| host != hostname && it.host == *hostname)?.name;
         Some(format!(
             "one machine may count as two hosts, since the hostname of {name} is now {hostname}, which is the host of \

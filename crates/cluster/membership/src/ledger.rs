@@ -96,7 +96,10 @@ impl Delta {
 }
 
 fn store_view<S: Serializer>(view: &Rc<View>, serializer: S) -> Result<S::Ok, S::Error> {
-    Epoch::serialize(view, serializer)
+    match view.gateways.is_empty() {
+        true => Epoch::serialize(view, serializer),
+        false => Epoch::clone(view).with_roles_merged().serialize(serializer),
+    }
 }
 
 fn load_view<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Rc<View>, D::Error> {
@@ -106,11 +109,11 @@ fn load_view<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Rc<View>, D::
 fn view_of(epoch: Epoch) -> Option<Rc<View>> {
     let is_possible = epoch.number < COUNT_MAX
         && epoch.members.is_sorted_by(|one, next| one.id < next.id)
-        && epoch.voters.iter().all(|&voter| epoch.member(voter).is_some())
+        && epoch.voters.iter().all(|&voter| epoch.member(voter).is_some_and(|it| !it.is_gateway_only()))
         && epoch.voters.len() <= SEATS
         && epoch.eras.are_possible(epoch.number)
         && (epoch.number == 0) == epoch.voters.is_empty();
-    is_possible.then(|| View::new(epoch))
+    is_possible.then(|| View::new(epoch.with_roles_apart()))
 }
 
 impl std::ops::Deref for Ledger {
@@ -163,10 +166,6 @@ impl Ledger {
         self.changed.get(&node).copied().unwrap_or(0)
     }
 
-    pub fn named(&self, name: &str) -> Option<&Member> {
-        self.members.iter().find(|member| member.name == name)
-    }
-
     /// The name that `node` is listed under, if `wanted` is another member's. Admitting it would end that member for
     /// good, and only mixed-up folders ask for that.
     pub fn name_if_usurping(&self, node: NodeId, wanted: &str) -> Option<&str> {
@@ -213,9 +212,11 @@ impl Ledger {
     /// Whether `delta` follows this epoch, and makes a possible one. It may have come from a peer.
     pub fn can_apply(&self, delta: &Delta) -> bool {
         let is_listed = |node: &NodeId| {
-            let stays = self.member(*node).is_some() && !delta.gone.contains(node);
-            stays || delta.members.iter().any(|member| member.id == *node)
+            let stays = self.storage_member(*node).is_some() && !delta.gone.contains(node);
+            stays || delta.members.iter().any(|member| member.id == *node && !member.is_gateway_only())
         };
+        let keeps_role =
+            |it: &Member| self.member(it.id).is_none_or(|old| old.is_gateway_only() == it.is_gateway_only());
         let voters = BTreeSet::from_iter(&delta.voters);
         let voters_are_possible = voters.len() == delta.voters.len()
             && (1..=SEATS).contains(&voters.len())
@@ -223,19 +224,21 @@ impl Ledger {
         delta.parent == self.stamp()
             && (self.number + 1..COUNT_MAX).contains(&delta.number)
             && voters_are_possible
+            && delta.members.iter().all(keeps_role)
     }
 
     /// The next epoch. `delta` must have been made from this one.
     pub fn apply(&self, delta: &Delta) -> Self {
         assert_eq!(delta.parent, self.stamp(), "a difference was applied to the wrong epoch");
         let mut next = self.clone();
-        let mut members = self.members.clone();
-        members.retain(|member| !delta.gone.contains(&member.id));
+        let [mut members, mut gateways] = [&self.members, &self.gateways]
+            .map(|listed| Vec::from_iter(listed.iter().filter(|it| !delta.gone.contains(&it.id)).cloned()));
         next.changed.retain(|id, _| !delta.gone.contains(id));
         for member in &delta.members {
-            match members.binary_search_by_key(&member.id, |listed| listed.id) {
-                Ok(index) => members[index] = member.clone(),
-                Err(index) => members.insert(index, member.clone()),
+            let list = if member.is_gateway_only() { &mut gateways } else { &mut members };
+            match list.binary_search_by_key(&member.id, |listed| listed.id) {
+                Ok(index) => list[index] = member.clone(),
+                Err(index) => list.insert(index, member.clone()),
             }
             next.changed.insert(member.id, delta.number);
         }
@@ -257,7 +260,7 @@ impl Ledger {
         next.vacated.extend(delta.removed.iter().map(|&node| (self.name_of(node), node)));
         barred.extend(delta.members.iter().filter_map(|member| next.vacated.get(&member.name)));
         next.vacated.retain(|_, node| !barred.contains(node));
-        given_up.retain(|name| members.iter().all(|member| member.name != *name));
+        given_up.retain(|name| members.iter().chain(&gateways).all(|member| member.name != *name));
         let mut tokens = self.tokens.clone();
         if let Some((_, Request::SetToken { name, record })) = &delta.receipt {
             let tokens = Arc::make_mut(&mut tokens);
@@ -302,6 +305,7 @@ impl Ledger {
             cluster: if is_establishing { self.cluster.established_by(next.hash) } else { self.cluster },
             number: delta.number,
             members,
+            gateways,
             voters: delta.voters.clone(),
             mass_failure: delta.mass_failure,
             settings: delta.settings.clone(),

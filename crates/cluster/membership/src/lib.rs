@@ -35,6 +35,7 @@ mod rejoin;
 mod relay;
 mod releases;
 mod rivals;
+mod roles;
 mod round;
 mod seats;
 mod secrets;
@@ -90,6 +91,8 @@ pub struct Config {
     pub host_is_default: bool,
     pub rack: String,
     pub weight: u32,
+    /// It serves guests, and never votes, vouches, keeps or holds.
+    pub gateway_only: bool,
     /// Any members. It may include this node, and dead ones.
     pub join: Vec<Address>,
     /// Found a cluster, unless the folder holds one or a `join` address answers for one.
@@ -161,6 +164,10 @@ impl Membership {
     /// Returns if this node has been removed or replaced, with what a start would now say. The process must then end.
     pub async fn until_former(&self) -> StartError {
         self.0.until_former().await
+    }
+
+    pub fn is_gateway_only(&self) -> bool {
+        self.0.config.gateway_only
     }
 
     /// A member keeps its name, whatever it is started under.

@@ -163,6 +163,10 @@ impl Node {
 
     /// This node's entry, as its configuration has it.
     pub fn entry(&self, state: State) -> Member {
+        let (weight, auto_weight) = match self.config.gateway_only {
+            true => (0, 0),
+            false => (self.config.weight, kelpie_epoch::initial_weight(self.capacity.get())),
+        };
         Member {
             id: self.identity.node,
             life: self.identity.life,
@@ -172,8 +176,8 @@ impl Node {
             address: self.config.address.clone(),
             host: self.config.host_in(&self.ledger()).into(),
             rack: self.config.rack.clone(),
-            weight: self.config.weight,
-            auto_weight: kelpie_epoch::initial_weight(self.capacity.get()),
+            weight,
+            auto_weight,
             state,
             draining: false,
             maintenance: false,
@@ -281,7 +285,7 @@ impl Node {
         question: Ask,
     ) -> Vec<(&'a Member, Option<Envelope<Answer>>)> {
         let limit = CALL_LIMIT + self.timeout_slack();
-        let calls = ledger.members.iter().map(async |member| {
+        let calls = ledger.everybody().map(async |member| {
             let reply = self.ask(&self.address_of(member), question.clone(), limit).await;
             (member, reply.ok().filter(|reply| reply.from.node == member.id))
         });

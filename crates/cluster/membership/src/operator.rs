@@ -233,6 +233,9 @@ impl Node {
         let ledger = self.ledger();
         let mut present = present.iter().filter_map(|&node| ledger.member(node));
         let reason = match (present.find(|member| member.state == State::Up && !member.draining), awaited) {
+            (Some(member), _) if member.is_gateway_only() => {
+                format!("{} is up, and may serve disks; stop it or drain it first", member.name)
+            }
             (Some(member), _) => format!("{} is up and holds data; drain it first", member.name),
             (None, Some(Awaited { unconfirmed: Some(_), .. })) => return Err(unconfirmed()),
             (None, Some(it)) if !it.behind.is_empty() => return Err(disputed(&ledger, &it.behind)),

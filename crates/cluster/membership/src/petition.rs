@@ -45,7 +45,9 @@ impl Node {
     /// Whom to ask after a wish made in the epoch `before`. A new epoch that changes no member doesn't
     /// show that the first voter can get anything decided: another may be making them without the wish.
     pub fn next_turn(&self, before: &Ledger, turn: usize) -> usize {
-        if self.ledger().members == before.members { turn + 1 } else { 0 }
+        let ledger = self.ledger();
+        let are_gateways_alike = !self.config.gateway_only || ledger.gateways == before.gateways;
+        if ledger.members == before.members && are_gateways_alike { turn + 1 } else { 0 }
     }
 
     /// Greets a random join address or member, which may know a newer epoch, or where the voters went.
@@ -70,9 +72,11 @@ impl Node {
         };
         let is_still_blocked =
             listed.sickness == Some(Sickness::Network) && !self.links.borrow().are_mended();
+        // Nobody waits for a gateway's drive.
+        let is_fit = self.fit.get() || self.config.gateway_only;
         let (state, sickness) = match listed.state {
-            State::Up if !self.fit.get() => (State::Down, Some(Sickness::Drive)),
-            state if !self.fit.get() => (state, Some(Sickness::Drive)),
+            State::Up if !is_fit => (State::Down, Some(Sickness::Drive)),
+            state if !is_fit => (state, Some(Sickness::Drive)),
             _ if self.findings.borrow().well_heard && !is_still_blocked => (State::Up, None),
             state => (state, listed.sickness),
         };
@@ -171,7 +175,7 @@ impl Node {
                 self.search();
             }
             let suspects = Suspects { silent: findings.suspects, blocked: self.links.borrow().suspects() };
-            if suspects == Suspects::default() && reported == suspects {
+            if self.config.gateway_only || (suspects == Suspects::default() && reported == suspects) {
                 continue;
             }
             reported = suspects;

@@ -158,7 +158,7 @@ impl Node {
         let (node, ledger) = (self.clone(), self.ledger());
         self.env.rt.spawn(async move {
             let greet = async |it: &Member| node.ask_briefly(&node.address_of(it), Ask::Hello).await;
-            join_all(ledger.members.iter().map(greet)).await;
+            join_all(ledger.everybody().map(greet)).await;
         });
         while let Err(error) = signs::put(&*self.env.folder, &sign_of(era)).await
             && self.is_superseded()

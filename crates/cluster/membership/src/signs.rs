@@ -11,6 +11,9 @@ pub const BEHIND_ANCHOR: &str = "behind-anchor";
 /// Its anchor was a copy or was gone, and so showed nothing, and no epoch has listed a start since.
 pub const UNANCHORED: &str = "unanchored";
 
+/// The folder is a gateway-only node's, for as long as it lasts.
+pub const GATEWAY_ONLY: &str = "gateway-only";
+
 pub async fn is_put(folder: &dyn Folder, sign: &str) -> Result<bool, FileError> {
     Ok(folder.list().await?.iter().any(|name| name == sign))
 }

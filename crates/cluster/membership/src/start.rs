@@ -24,7 +24,7 @@ use crate::node::{CALL_LIMIT, Node, Phase};
 use crate::refounding::open_folder;
 use crate::rivals::Rivals;
 use crate::wire::{Answer, Ask, Sender, Wish};
-use crate::{Config, OldLogs, WrongRelease, origin, signs};
+use crate::{Config, OldLogs, WrongRelease, origin, roles, signs};
 
 pub const RETRY: Duration = Duration::from_millis(250);
 /// How long a founder waits for join addresses that don't answer, in case they are starting too.
@@ -167,6 +167,31 @@ pub enum StartError {
     /// The process must be started again, and needs no other flags.
     #[error("this node has given up its identity, and joins as a new one when it is started again")]
     IdentityGivenUp,
+    #[error(
+        "the data folder is that of a {} node, and a folder keeps its role; nothing was changed. {} To change the role, \
+         run `kelpie member drain` and `kelpie member remove` on the node, and then give --data an empty folder",
+        roles::word_for(*is_gateway_only),
+        roles::flag_for(*is_gateway_only)
+    )]
+    FolderOfOtherRole { is_gateway_only: bool },
+    #[error(
+        "{name} is a {} member, and keeps its role until it is removed. {} To change the role, run `kelpie member drain \
+         {name}` and `kelpie member remove {name}`. Either way, empty the data folder that this start has made",
+        roles::word_for(*is_gateway_only),
+        roles::flag_for(*is_gateway_only)
+    )]
+    NameOfOtherRole { name: String, is_gateway_only: bool },
+    #[error(
+        "a gateway-only node can join only after `kelpie cluster upgrade`; run that, and start this node again"
+    )]
+    GatewayBeforeUpgrade,
+    #[error(
+        "the cluster was restored to a backup, and this gateway's epoch is from after that backup, or from a drill of one. \
+         So say {}. Its data folder has no disk's data. If those hosts are the real cluster, stop the VMs that ran here, \
+         empty the folder and start again",
+        voters.join(", ")
+    )]
+    GatewayUndone { voters: Vec<String> },
     #[error("the data folder holds no cluster; give --join, or --bootstrap to found one")]
     NowhereToJoin,
 }
@@ -211,6 +236,7 @@ impl Node {
         mut config: Config,
         give_up_logs: impl AsyncFnOnce(OldLogs) -> Result<(), FileError>,
     ) -> Result<(Rc<Self>, Heartbeats), StartError> {
+        roles::mark_folder(&*env.folder, &config).await?;
         let (saver, mut record) = open_folder(&env, &config, give_up_logs).await?;
         let judgement = Judgement::reach(&env, &saver, &mut record).await?;
         let stored = record.history();
@@ -341,7 +367,10 @@ impl Node {
         let inbox = self.inbox.take().expect("a node joins only once");
         self.env.rt.spawn(self.clone().follow_hints(inbox.hints));
         self.env.rt.spawn(self.clone().report_findings(inbox.findings));
-        self.env.rt.spawn(self.clone().probe_neighbours());
+        // Nothing is stored at a gateway, so its links' faults cost only its own guests.
+        if !self.config.gateway_only {
+            self.env.rt.spawn(self.clone().probe_neighbours());
+        }
         self.env.rt.spawn(self.clone().petition());
         self.env.rt.spawn(self.clone().announce_address());
         self.env.rt.spawn(self.clone().greet_absent_members());
@@ -438,7 +467,10 @@ impl Node {
                 if waited >= SECRET_PATIENCE {
                     return Err(error.clone());
                 }
-            } else if self.config.bootstrap && (silent.is_empty() || waited >= FOUNDER_PATIENCE) {
+            } else if self.config.bootstrap
+                && !self.config.gateway_only
+                && (silent.is_empty() || waited >= FOUNDER_PATIENCE)
+            {
                 return Ok(false);
             } else if silent.is_empty() && waiting == 0 {
                 return Err(StartError::NowhereToJoin);
@@ -486,6 +518,7 @@ impl Node {
                 return Err(error);
             }
             self.check_release_with_voters()?;
+            roles::check_role(&ledger, &self.entry(State::Up))?;
             if let Some(address) = self.namesake(&ledger).await {
                 return Err(StartError::NameTaken { name: self.config.name.clone(), address });
             }

@@ -8,7 +8,9 @@ use kelpie_types::NodeId;
 /// How many nodes on each side are neighbours.
 const REACH: usize = 3;
 
-/// The nodes that are up, in the order of their ids. Ids are random, so a rack is scattered around it.
+/// The storage nodes that are up, in the order of their ids. Ids are random, so a rack is scattered around it.
+///
+/// A gateway-only node isn't on it, so that no storage node's state depends on one. Its neighbours watch it all the same.
 pub struct Ring(Vec<NodeId>);
 
 impl Ring {
@@ -16,6 +18,12 @@ impl Ring {
         Self(
             epoch.members.iter().filter(|member| member.state == State::Up).map(|member| member.id).collect(),
         )
+    }
+
+    /// The gateway-only nodes that are up, and that `watcher` is a neighbour of.
+    pub fn wards(&self, epoch: &Epoch, watcher: NodeId) -> Vec<NodeId> {
+        let up = epoch.gateways.iter().filter(|it| it.state == State::Up).map(|it| it.id);
+        up.filter(|&gateway| self.neighbours(gateway).contains(&watcher)).collect()
     }
 
     /// Whom `node` watches and, if it is up, is watched by.

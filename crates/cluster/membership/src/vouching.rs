@@ -161,12 +161,11 @@ impl Node {
         let removed = mine.members.iter().map(|it| it.id).filter(|&it| theirs.is_removed(it));
         evidence = Evidence {
             is_confirmed,
-            deniers: opinions.len() - evidence.vouchers + usize::from(theirs.member(me).is_some()),
+            deniers: opinions.len() - evidence.vouchers + usize::from(theirs.storage_member(me).is_some()),
             silent: asked.len() - opinions.len(),
-            lists_new_hosts: theirs
-                .members
-                .iter()
-                .any(|it| mine.member(it.id).or_else(|| mine.named(&it.name)).is_none()),
+            lists_new_hosts: theirs.members.iter().any(|it| {
+                mine.member(it.id).or_else(|| mine.named(&it.name)).is_none_or(Member::is_gateway_only)
+            }),
             other_voters: theirs
                 .voting_members()
                 .filter(|it| is_other(it) && !is_fellow_newcomer(it))
@@ -179,8 +178,8 @@ impl Node {
         };
         let could_save_writes = !is_newcomer && mine.voters.len() >= QUORUM;
         if evidence.verdict() == Verdict::Adopt && could_save_writes {
-            evidence.removes_a_running_node =
-                theirs.is_removed(me) || !self.roll_call(removed).await.is_empty();
+            evidence.removes_a_running_node = (theirs.is_removed(me) && !self.config.gateway_only)
+                || !self.roll_call(removed).await.is_empty();
         }
         evidence
     }
@@ -217,7 +216,7 @@ impl Node {
     ///
     /// Among five voters disks are served before the era begins, so a node that it removes may have saved writes since.
     pub async fn holds_back(self: &Rc<Self>, ledger: &Ledger, proposal: &Delta, holders: &[NodeId]) -> bool {
-        let may_hold_writes = |node: &NodeId| ledger.member(*node).is_some_and(|it| !it.draining);
+        let may_hold_writes = |node: &NodeId| ledger.storage_member(*node).is_some_and(|it| !it.draining);
         let removed = proposal.removed.iter().copied().filter(may_hold_writes);
         let running = self.roll_call(removed.filter(|_| ledger.voters.len() == SEATS)).await;
         let complaint = running.first().map(|&node| {
@@ -256,7 +255,7 @@ impl Node {
         let mut told = self.sample_of(&ledger, me);
         if self.is_superseded() {
             self.reinstate().await.map_err(RequestError::Refused)?;
-            told = ledger.members.iter().collect();
+            told = ledger.everybody().collect();
         }
         let others = told.into_iter().filter(|member| member.id != me);
         let tell = async |at| self.ask(&at, Ask::Confirm, CONFIRM_TIMEOUT).await;

@@ -229,8 +229,10 @@ impl Catalog {
     }
 
     /// Others may be unable to call a node that is sick, and nobody asks one that is out what it owns.
+    /// A gateway-only node may go at any time, and no other's disks should notice.
     fn may_own(&self, view: &View) -> bool {
-        view.member(self.peers.me()).is_none_or(|me| me.state != State::Out && me.sickness.is_none())
+        view.member(self.peers.me())
+            .is_none_or(|me| me.state != State::Out && me.sickness.is_none() && !me.is_gateway_only())
     }
 
     async fn until_unfit_to_own(&self) {

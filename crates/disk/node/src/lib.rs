@@ -236,7 +236,7 @@ impl Node {
     }
 
     pub fn member_addresses(&self) -> Vec<Address> {
-        self.cx.peers.view().members.iter().map(|member| member.address.clone()).collect()
+        self.cx.peers.view().everybody().map(|member| member.address.clone()).collect()
     }
 
     /// As it was founded, which never changes.

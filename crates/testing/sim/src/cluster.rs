@@ -27,6 +27,8 @@ pub struct Layout {
     /// Nodes are dealt out to hosts in turn, and hosts to racks.
     pub hosts: usize,
     pub racks: usize,
+    /// So many gateway-only nodes follow those, each on a host of its own.
+    pub gateways: usize,
     /// How many drives each node has for objects. With none, they share the data directory's.
     pub drives: usize,
     pub cache_size: u64,
@@ -63,6 +65,7 @@ impl Layout {
             nodes,
             hosts: nodes,
             racks: 1,
+            gateways: 0,
             drives: 0,
             cache_size: 8 << 20,
             gateway_threads: usual_gateway_threads(),
@@ -119,6 +122,11 @@ pub struct Cluster {
 }
 
 impl Member {
+    /// It goes by the name, as a name keeps its role.
+    pub fn is_gateway_only(&self) -> bool {
+        self.name.starts_with('g')
+    }
+
     /// Why its last process ended itself or failed to start, if it did.
     pub fn exit_reason(&self) -> Option<String> {
         self.process.borrow().as_ref()?.halt_reason()
@@ -206,7 +214,8 @@ impl Cluster {
             for index in 0..cluster.layout.nodes {
                 cluster.add(index % cluster.layout.hosts);
             }
-            (0..cluster.layout.nodes).for_each(|index| cluster.boot(index, index == 0));
+            (0..cluster.layout.gateways).for_each(|_| _ = cluster.add_gateway());
+            cluster.nodes().for_each(|index| cluster.boot(index, index == 0));
             cluster.until_healthy(FORMING).await;
             script(cluster.clone()).await
         });
@@ -231,15 +240,25 @@ impl Cluster {
         self.add_named(format!("n{}", self.size()), host)
     }
 
+    /// The same for a gateway-only node, on a new host.
+    pub fn add_gateway(&self) -> usize {
+        self.add_named(format!("g{}", self.size()), self.size())
+    }
+
     /// The same, under a name that another machine may have had.
     pub fn add_named(&self, name: String, host: usize) -> usize {
         let index = self.size();
         let (process, node, urls) = Default::default();
         let machine = self.world.machine(format!("n{index}:1").as_str());
-        self.layout.drive_paths().iter().for_each(|path| drop(machine.mount_new(path)));
         self.layout.drive_sizes.get(index).inspect(|&&size| machine.drive().set_capacity(size));
         self.members.borrow_mut().push(Rc::new(Member { name, host, machine, process, node, urls }));
+        self.drive_paths(index).iter().for_each(|path| drop(self.machine(index).mount_new(path)));
         index
+    }
+
+    /// Where the node's drives for objects are mounted.
+    pub fn drive_paths(&self, index: usize) -> Vec<String> {
+        if self.member(index).is_gateway_only() { Vec::new() } else { self.layout.drive_paths() }
     }
 
     pub fn size(&self) -> usize {
@@ -332,6 +351,7 @@ impl Cluster {
                 racks => format!("r{}", member.host % racks),
             },
             weight: 1,
+            gateway_only: member.is_gateway_only(),
             join,
             host_is_default: false,
             bootstrap,
@@ -349,7 +369,7 @@ impl Cluster {
             membership,
             drives: DrivesConfig {
                 data_path: "/data".into(),
-                paths: self.layout.drive_paths(),
+                paths: self.drive_paths(index),
                 repair_after: self.layout.repair_after,
             },
             cache_size: self.layout.cache_size,
@@ -510,7 +530,8 @@ impl Cluster {
         let deadline = self.rt().now() + limit;
         loop {
             let status = self.until_healthy(limit).await;
-            let placed = status.nodes.iter().filter(|node| node.reporting && !node.draining);
+            let placed =
+                status.nodes.iter().filter(|node| node.reporting && !node.draining && !node.gateway_only);
             let hosts: std::collections::BTreeSet<_> = placed.map(|node| &node.host).collect();
             let catalog = kelpie_catalog::SHARDS * hosts.len().min(5) as u64;
             let objects: u64 = status.nodes.iter().map(|node| node.objects).sum();

@@ -13,6 +13,7 @@ pub enum Kind {
     Restores,
     Drivers,
     Groups,
+    Gateways,
 }
 
 impl Kind {
@@ -32,5 +33,6 @@ pub const SWEEP: &[(Kind, u64)] = &[
     (Kind::Resumes, 128),
     (Kind::Drivers, 128),
     (Kind::Groups, 64),
+    (Kind::Gateways, 96),
     (Kind::Plain, 5376),
 ];

@@ -22,6 +22,6 @@ pub use logging::print_logs;
 pub use restores::{Tally, run_seed_with_restores};
 pub use swarm::{
     Extras, Summary, UncheckedOk, Work, run_seed, run_seed_and_fill, run_seed_in_a_fleet,
-    run_seed_with_chores, run_seed_with_drivers, run_seed_with_groups, run_seed_with_resumes,
-    run_seed_with_runs, scaled_bounds,
+    run_seed_with_chores, run_seed_with_drivers, run_seed_with_gateways, run_seed_with_groups,
+    run_seed_with_resumes, run_seed_with_runs, scaled_bounds,
 };

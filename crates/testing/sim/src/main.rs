@@ -93,11 +93,16 @@ struct Additions {
     /// Add a VM with several disks, whose snapshots are taken in groups.
     #[arg(long)]
     groups: bool,
+    // Finds sums that count a node which stores nothing. Off so that a plain seed keeps its schedule. Turn it on after a
+    // change to membership or health. See `journal/gateway-only.md`.
+    /// Add two to five gateway-only nodes, any number of which may be emptied or rolled back.
+    #[arg(long)]
+    gateways: bool,
 }
 
 impl Additions {
     fn kind(self) -> Kind {
-        let Self { fill, chores, resumes, runs, fleet, restores, drivers, groups } = self;
+        let Self { fill, chores, resumes, runs, fleet, restores, drivers, groups, gateways } = self;
         let flags = [
             (fill, Kind::Fill),
             (chores, Kind::Chores),
@@ -107,6 +112,7 @@ impl Additions {
             (restores, Kind::Restores),
             (drivers, Kind::Drivers),
             (groups, Kind::Groups),
+            (gateways, Kind::Gateways),
         ];
         flags.into_iter().find_map(|(is_given, kind)| is_given.then_some(kind)).unwrap_or(Kind::Plain)
     }

@@ -24,6 +24,7 @@ pub fn run(kind: Kind, seed: u64) {
         Kind::Chores => run_and_check(|| kelpie_sim::run_seed_with_chores(seed)),
         Kind::Drivers => run_and_check(|| kelpie_sim::run_seed_with_drivers(seed)),
         Kind::Groups => run_and_check(|| kelpie_sim::run_seed_with_groups(seed)),
+        Kind::Gateways => run_and_check(|| kelpie_sim::run_seed_with_gateways(seed)),
         Kind::Resumes => run_and_check(|| kelpie_sim::run_seed_with_resumes(seed)),
         Kind::Runs => run_and_check(|| kelpie_sim::run_seed_with_runs(seed)),
         Kind::Fleet => run_and_check(|| kelpie_sim::run_seed_in_a_fleet(seed)),

@@ -47,6 +47,7 @@ fn invent(state: &mut State, nodes: u64) {
             address: format!("10.0.{}.{}:7400", index / 20, index % 20 + 1),
             host: format!("store{index}"),
             rack: format!("rack-{}", index / 20 + 1),
+            gateway_only: false,
             draining: index == 205,
             maintenance: false,
             version: Some(env!("CARGO_PKG_VERSION").into()),

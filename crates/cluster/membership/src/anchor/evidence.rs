@@ -19,9 +19,11 @@ pub fn describe_missing_evidence(nodes: &str) -> String {
 }
 
 impl Node {
-    /// A host whose files are never restored needs no anchor to say so.
+    /// A host whose files are never restored needs no anchor to say so, and nobody goes by a gateway's files.
     pub fn is_anchor_no_evidence(&self) -> bool {
-        !self.config.trust_drives && !self.anchor.place.as_ref().is_some_and(|place| place.is_separate)
+        !self.config.trust_drives
+            && !self.config.gateway_only
+            && !self.anchor.place.as_ref().is_some_and(|place| place.is_separate)
     }
 
     /// Whether nothing would show that it has gone back, and neither its memory nor an operator says that it hasn't.

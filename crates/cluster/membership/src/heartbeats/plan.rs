@@ -22,6 +22,8 @@ pub struct Plan {
     pub(super) stamp: Stamp,
     pub(super) eras: Eras,
     pub(super) neighbours: Vec<Peer>,
+    /// The gateway-only nodes that it watches. Their answers say nothing of how well this node is heard.
+    pub(super) wards: Vec<Peer>,
     /// The other voters. Pinged while no neighbour answers, to learn on which side the fault is.
     pub(super) witnesses: Vec<Peer>,
     /// Pinged once, to pass the epoch on.
@@ -31,13 +33,20 @@ pub struct Plan {
 }
 
 impl Plan {
+    /// Those that are pinged at every beat.
+    pub(super) fn watched(&self) -> impl Iterator<Item = &Peer> {
+        self.neighbours.iter().chain(&self.wards)
+    }
+
     pub fn new(ledger: &Ledger, me: NodeId, rt: &Rt) -> Self {
         let peers = |ids: &[NodeId]| -> Vec<Peer> {
             let others = ids.iter().filter(|&&id| id != me).filter_map(|&id| ledger.member(id));
             others.map(|member| Peer { id: member.id, address: member.address.clone() }).collect()
         };
         let anybody = |_| ledger.members[rt.random() as usize % ledger.members.len()].id;
-        let mut news: Vec<_> = (0..NEWS_FANOUT).map(anybody).collect();
+        // A gateway hears of an epoch from the storage nodes, so it has no news for them.
+        let fanout = if ledger.is_gateway_only(me) { 0 } else { NEWS_FANOUT };
+        let (ring, mut news) = (Ring::new(ledger), Vec::from_iter((0..fanout).map(anybody)));
         let mut strays = Vec::new();
         if ledger.voters.contains(&me) {
             news.extend(&ledger.voters);
@@ -47,7 +56,8 @@ impl Plan {
             cluster: ledger.cluster,
             stamp: ledger.stamp(),
             eras: ledger.eras.clone(),
-            neighbours: peers(&Ring::new(ledger).neighbours(me)),
+            neighbours: peers(&ring.neighbours(me)),
+            wards: peers(&ring.wards(ledger, me)),
             witnesses: peers(&ledger.voters),
             news: peers(&news),
             strays: peers(&strays),

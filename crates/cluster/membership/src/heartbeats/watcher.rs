@@ -95,15 +95,16 @@ impl Watcher {
     }
 
     pub fn follow(&mut self, plan: Plan) {
-        let mut before = std::mem::take(&mut self.watches);
+        let mut all = std::mem::take(&mut self.watches);
         // A witness wasn't being pinged, so its silence means nothing if it becomes a neighbour.
-        before.retain(|&id, _| self.plan.neighbours.iter().any(|peer| peer.id == id));
-        for peer in plan.neighbours.iter().chain(&plan.witnesses) {
+        let mut before =
+            BTreeMap::from_iter(self.plan.watched().filter_map(|peer| all.remove_entry(&peer.id)));
+        for peer in plan.watched().chain(&plan.witnesses) {
             let fresh = Watch { excused: self.beat, answered: None, heard: None, is_busy: false };
             self.watches.entry(peer.id).or_insert_with(|| before.remove(&peer.id).unwrap_or(fresh));
         }
         self.plan = plan;
-        self.ping(self.plan.neighbours.iter().chain(&self.plan.news));
+        self.ping(self.plan.watched().chain(&self.plan.news));
     }
 
     pub fn receive(&mut self, bytes: &[u8]) {
@@ -180,7 +181,7 @@ impl Watcher {
         }
 
         self.beat += 1;
-        self.ping(neighbours);
+        self.ping(self.plan.watched());
         if alone {
             self.ping(witnesses.iter().filter(|witness| !neighbours.contains(witness)));
         }
@@ -206,8 +207,8 @@ impl Watcher {
 
     fn suspects(&self) -> Vec<NodeId> {
         let misses = |watch: &Watch| self.beat - watch.excused.max(watch.heard.unwrap_or(0));
-        let neighbours = self.plan.neighbours.iter().map(|peer| peer.id);
-        neighbours.filter(|id| misses(&self.watches[id]) >= MISSES_SUSPECT).collect()
+        let watched = self.plan.watched().map(|peer| peer.id);
+        watched.filter(|id| misses(&self.watches[id]) >= MISSES_SUSPECT).collect()
     }
 
     fn ping<'a>(&self, peers: impl IntoIterator<Item = &'a Peer>) {

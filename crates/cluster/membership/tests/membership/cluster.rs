@@ -103,6 +103,7 @@ impl Cluster {
             repair_after: secs(60),
             convert: false,
             trust_drives: false,
+            gateway_only: false,
             release: kelpie_epoch::Release::this(),
         };
         self.hosts.push(Host { machine, config, start: Rc::default() });
@@ -216,7 +217,7 @@ impl Cluster {
 
     pub fn state(&self, index: usize) -> Option<State> {
         let name = &self.hosts[index].config.name;
-        self.newest().members.iter().find(|member| member.name == *name).map(|member| member.state)
+        self.newest().named(name).map(|member| member.state)
     }
 
     pub fn voters(&self) -> Vec<usize> {
@@ -326,7 +327,7 @@ impl Cluster {
                 view.is_up(identity.node)
                     && view.member(identity.node).is_some_and(|it| it.life == identity.life)
             };
-            view.members.iter().filter(|member| member.state == State::Up).count() == running.len()
+            view.everybody().filter(|member| member.state == State::Up).count() == running.len()
                 && running.iter().all(listed)
                 && running.iter().all(|&index| **self.view(index) == **view)
         }

@@ -75,3 +75,65 @@ fn a_rack_of_600_nodes_goes_down_in_two_epochs_at_most_and_then_out() {
     let took = cluster.settle(secs(20));
     println!("a power cut ended in {took:?} and {} epochs", cluster.newest().number - number);
 }
+
+/// Prints how long `work` took, and what it had the busiest of the present voters send and receive. Gives its epochs.
+fn epochs_of(cluster: &mut Cluster, what: &str, work: impl FnOnce(&mut Cluster)) -> u64 {
+    let (voters, number, began) = (cluster.voters(), cluster.newest().number, cluster.world.elapsed());
+    let totals = |cluster: &Cluster, voter| {
+        let (sent, received) = (cluster.machine(voter).sent(), cluster.machine(voter).received());
+        (sent.messages + received.messages, sent.total_bytes() + received.total_bytes())
+    };
+    let before = Vec::from_iter(voters.iter().map(|&voter| totals(cluster, voter)));
+    work(cluster);
+    let costs = voters.iter().zip(before).map(|(&voter, before)| {
+        let after = totals(cluster, voter);
+        (after.0 - before.0, after.1 - before.1)
+    });
+    let ((messages, bytes), epochs) = (costs.max().unwrap(), cluster.newest().number - number);
+    let took = cluster.world.elapsed() - began;
+    println!("{what}: {took:.1?}, {epochs} epochs, {messages} messages and {} KiB at a voter", bytes >> 10);
+    epochs
+}
+
+/// With `KELPIE_SIM_GATEWAYS=1000` it takes over a minute, and prints the figures of `docs/gateway-only.md`.
+#[test]
+fn gateways_come_and_go_in_batches_and_no_power_cut_waits_for_them() {
+    let count: usize =
+        std::env::var("KELPIE_SIM_GATEWAYS").map_or(100, |it| it.parse().expect("it is a number"));
+    let storage = count / 10;
+    let (mut cluster, gateways) = (large(storage), storage..storage + count);
+    let (voters, losses) = (cluster.voters(), cluster.newest().losses.clone());
+    let idle = |cluster: &mut Cluster| cluster.run_for(secs(10));
+    epochs_of(&mut cluster, "idle, with no gateway", idle);
+    for index in gateways.clone() {
+        cluster.add();
+        cluster.hosts[index].config.gateway_only = true;
+    }
+    let start = |cluster: &mut Cluster| {
+        for index in gateways.clone() {
+            cluster.start(index);
+            cluster.run_for(Duration::from_millis(10));
+        }
+        cluster.settle(secs(20));
+    };
+    assert!(epochs_of(&mut cluster, "they join, 10 ms apart", start) < 20);
+    assert_eq!(epochs_of(&mut cluster, "idle, with them", idle), 0);
+    epochs_of(&mut cluster, "an order reaches all", |cluster| {
+        assert_eq!(cluster.request(gateways.start, Request::ScrubRate(Some(1))), Ok(()));
+        cluster.settle(secs(2));
+    });
+    let die = |cluster: &mut Cluster| {
+        gateways.clone().for_each(|index| cluster.machine(index).power_cut());
+        cluster.settle(secs(10));
+    };
+    assert!(epochs_of(&mut cluster, "all die", die) <= 2);
+    assert!(!cluster.newest().mass_failure);
+    assert!(epochs_of(&mut cluster, "they return, 10 ms apart", start) < 20);
+    assert_eq!((cluster.voters(), &cluster.newest().losses), (voters, &losses));
+
+    epochs_of(&mut cluster, "a power cut that no gateway returns from", |cluster| {
+        cluster.hosts.iter().for_each(|host| host.machine.power_cut());
+        (0..storage).for_each(|index| cluster.start(index));
+        cluster.settle(secs(20));
+    });
+}

@@ -22,12 +22,12 @@ const PAUSE_PER_MEMBER: Duration = Duration::from_millis(5);
 impl Peers {
     /// Whether there are so many members that what each of them does can swamp one.
     pub fn is_fleet(&self) -> bool {
-        self.0.views.borrow().members.len() >= FLEET_MIN
+        self.0.views.borrow().node_count() >= FLEET_MIN
     }
 
     /// The pause between calls that every member may keep making to `node` for as long as it is late.
     pub fn fleet_pause(&self, node: NodeId) -> Duration {
-        PAUSE_PER_MEMBER * self.0.views.borrow().members.len() as u32 + self.hot_slack(node)
+        PAUSE_PER_MEMBER * self.0.views.borrow().node_count() as u32 + self.hot_slack(node)
     }
 
     /// Zero unless the node keeps being slow.

@@ -45,7 +45,7 @@ pub(super) fn watch_for_deaths(rt: &Rt, mut views: Views) -> Rc<Signal> {
     rt.spawn(async move {
         while views.changed().await.is_ok() {
             let view = views.borrow_and_update().clone();
-            if before.members.iter().any(|member| member.state == State::Up && !view.is_up(member.id)) {
+            if before.everybody().any(|member| member.state == State::Up && !view.is_up(member.id)) {
                 marked_down.notify();
             }
             before = view;

@@ -87,11 +87,10 @@ impl Disk {
         let (peers, view) = (&self.gateway.peers, self.gateway.peers.view());
         let question = HasClient { disk: self.id, part: None, token: None };
         let calls = view
-            .members
-            .iter()
+            .everybody()
             .map(|it| peers.call(it.id, question.clone().with(UnlessDead(2 * timeouts::HAS_CLIENT_SILENCE))));
         let mut silent = Vec::new();
-        for (member, reply) in view.members.iter().zip(join_all(calls).await) {
+        for (member, reply) in view.everybody().zip(join_all(calls).await) {
             match reply {
                 Ok(true) => return Some(Refusal::InUse { node: member.name.clone() }),
                 Ok(false) => {}

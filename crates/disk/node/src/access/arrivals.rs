@@ -185,7 +185,7 @@ impl Arrivals {
             join_all(disks.map(|disk| self.cx.find_disk(&disk.name, self.cx.rt().now() + SILENCE))).await;
         let named = BTreeSet::from_iter(found.into_iter().flatten().flat_map(|disk| disk.reserved_at));
         let view = self.cx.peers.view();
-        let (likely, rest): (Vec<_>, Vec<_>) = (view.members.iter())
+        let (likely, rest): (Vec<_>, Vec<_>) = (view.everybody())
             .filter(|it| it.id != self.cx.peers.me() && (it.state != State::Out || named.contains(&it.name)))
             .partition(|it| named.contains(&it.name));
 

@@ -70,7 +70,9 @@ impl Balancing {
             self.cx.rt().sleep(LOOK_INTERVAL).await;
             let (usage, view) =
                 (self.cx.holder.read(|there| there.holder.usage()).await, self.cx.peers.view());
-            let Some((surveyor, me)) = view.surveyor().zip(view.member(self.cx.peers.me())) else { continue };
+            let Some((surveyor, me)) = view.surveyor().zip(view.storage_member(self.cx.peers.me())) else {
+                continue;
+            };
             let assumed = match told {
                 Some((node, usage)) if node == surveyor => usage,
                 _ => Usage { used: 0, capacity: u64::from(me.auto_weight) << 20 },

@@ -59,10 +59,15 @@ impl DriveAdmin {
     }
 
     async fn list_own_drives(self: Rc<Self>, _: NodeId, _: ListDrives) -> NodeDrives {
-        self.cx.holder.read(|there| there.holder.store().describe()).await
+        let mut found = self.cx.holder.read(|there| there.holder.store().describe()).await;
+        found.drives.retain(|_| !self.cx.membership.is_gateway_only());
+        found
     }
 
     async fn change_own_drive(self: Rc<Self>, _: NodeId, request: ChangeDrive) -> Result<(), Error> {
+        if self.cx.membership.is_gateway_only() {
+            return Err(Refusal::Drive { why: "a gateway-only node has no drives".into() }.into());
+        }
         let outcome =
             self.cx.holder.ask(async move |there| there.holder.store().execute(request.0).await).await;
         outcome.map_err(|error| match error {

@@ -135,9 +135,9 @@ impl EventLog {
 }
 
 fn changes(old: &Epoch, new: &Epoch) -> Vec<(EventKind, Option<String>)> {
-    let gone = old.members.iter().filter(|member| new.member(member.id).is_none());
+    let gone = old.everybody().filter(|member| new.member(member.id).is_none());
     let mut all: Vec<_> = gone.map(|member| (EventKind::Left, Some(member.name.clone()))).collect();
-    for member in &new.members {
+    for member in new.everybody() {
         let kinds =
             old.member(member.id).map_or(vec![EventKind::Joined], |old| changes_of_member(old, member));
         all.extend(kinds.into_iter().map(|kind| (kind, Some(member.name.clone()))));

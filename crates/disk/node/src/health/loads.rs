@@ -69,7 +69,7 @@ impl LoadMonitor {
         let view = self.cx.peers.view();
         Ok(match name {
             Some(name) => vec![id_of(&view, name)?],
-            None => view.members.iter().map(|it| it.id).collect(),
+            None => view.everybody().map(|it| it.id).collect(),
         })
     }
 

@@ -202,8 +202,15 @@ impl Reporter {
         let state_of =
             |it: &Member| if it.state == State::Up && is_missed(it.id) { State::Down } else { it.state };
         let count = |state| view.members.iter().filter(|member| state_of(member) == state).count() as u64;
+        let gateways = |state| view.gateways.iter().filter(|member| member.state == state).count() as u64;
+        let is_gateway_only = self.cx.membership.is_gateway_only();
+        // Its store stays empty, and no sum or alert should go by that one's room.
+        let (holder, drives) = if is_gateway_only { Default::default() } else { (holder, drives) };
         NodeMetrics {
             epoch: view.number,
+            is_gateway_only,
+            gateways_up: gateways(State::Up),
+            gateways_down: gateways(State::Down),
             nodes_up: count(State::Up),
             nodes_down: count(State::Down),
             is_degraded: count(State::Down) + holder.objects_left + holder.damaged > 0

@@ -46,16 +46,34 @@ impl Reports {
             .filter(NodeReport::is_plausible)
     }
 
-    /// One entry for each member, in order.
+    /// One entry for each node of [either role](kelpie_epoch::Epoch::everybody), in order.
+    pub async fn gather_from_everybody(
+        &self,
+        view: &View,
+        ask: impl Fn(&Member) -> bool,
+    ) -> Vec<Option<NodeReport>> {
+        self.gather_from(view.everybody(), ask, &[]).await
+    }
+
+    /// One entry for each storage node, in order.
     pub async fn gather(
         &self,
         view: &View,
         ask: impl Fn(&Member) -> bool,
         absent: &[NodeId],
     ) -> Vec<Option<NodeReport>> {
+        self.gather_from(view.members.iter(), ask, absent).await
+    }
+
+    async fn gather_from(
+        &self,
+        members: impl Iterator<Item = &Member>,
+        ask: impl Fn(&Member) -> bool,
+        absent: &[NodeId],
+    ) -> Vec<Option<NodeReport>> {
         let report = async |member: &Member| {
             if ask(member) { self.ask(member.id, absent.to_vec()).await } else { None }
         };
-        join_all(view.members.iter().map(report)).await
+        join_all(members.map(report)).await
     }
 }

@@ -36,7 +36,7 @@ pub(crate) struct Context {
 }
 
 pub(crate) fn id_of(view: &View, name: &str) -> Result<NodeId, Refusal> {
-    view.members.iter().find(|member| member.name == name).map(|member| member.id).ok_or(Refusal::NoSuchNode)
+    view.named(name).map(|member| member.id).ok_or(Refusal::NoSuchNode)
 }
 
 pub(crate) fn error_of(error: RequestError) -> Error {

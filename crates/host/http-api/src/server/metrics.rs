@@ -37,8 +37,11 @@ impl Display for Page {
         #[rustfmt::skip]
         let scalars = [
             ("epoch", m.epoch, "The newest epoch that this node knows."),
-            ("nodes_up", m.nodes_up, "Nodes that are up in that epoch, and not missed by this one."),
-            ("nodes_down", m.nodes_down, "Nodes that are down in that epoch or missed by this one, but not yet out."),
+            ("nodes_up", m.nodes_up, "Storage nodes that are up in that epoch, and not missed by this one."),
+            ("nodes_down", m.nodes_down, "Storage nodes that are down in that epoch or missed by this one, but not yet out."),
+            ("gateway_only", m.is_gateway_only.into(), "Whether this node only serves guests."),
+            ("gateways_up", m.gateways_up, "Gateway-only nodes that are up in that epoch."),
+            ("gateways_down", m.gateways_down, "Gateway-only nodes that are down in that epoch, but not yet out."),
             ("degraded", m.is_degraded.into(), "Whether this node knows of a node that is down, or of copies to repair."),
             ("critical_racks", m.critical_racks, "Racks whose loss would stop disks or lose data."),
             ("guest_read_bytes_total", m.traffic.bytes_read, "Bytes read by this gateway's clients."),

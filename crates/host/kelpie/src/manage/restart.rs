@@ -152,7 +152,8 @@ impl Run<'_> {
     /// Overrides the `refusal` of a single host's maintenance, if that is only because there are three.
     async fn allow_pause(&self, refusal: Error) -> Result {
         let nodes = self.await_health().await?.nodes;
-        let serving = nodes.iter().filter(|node| node.state == NodeState::Up && !node.draining);
+        let serving =
+            nodes.iter().filter(|node| node.state == NodeState::Up && !node.draining && !node.gateway_only);
         let has_spare_host = serving.map(|node| &node.host).collect::<BTreeSet<_>>().len() > 3;
         match self.options.pause_disks {
             _ if has_spare_host || nodes.iter().any(|node| node.maintenance) => Err(refusal),

@@ -24,11 +24,18 @@ pub fn describe(status: &Status) -> String {
     if nodes.is_empty() {
         return lines.join("\n");
     }
-    let [up, down, out] = [NodeState::Up, NodeState::Down, NodeState::Out]
-        .map(|state| nodes.iter().filter(|node| node.state == state).count());
+    let states = |gateway_only| {
+        let [up, down, out] = [NodeState::Up, NodeState::Down, NodeState::Out].map(|state| {
+            nodes.iter().filter(|node| (node.state, node.gateway_only) == (state, gateway_only)).count()
+        });
+        format!("{up} up, {down} down, {out} out")
+    };
     let total = |figure: fn(&NodeStatus) -> u64| nodes.iter().map(figure).sum::<u64>();
+    lines.push(format!("Nodes     {}, in epoch {}", states(false), status.epoch));
+    if nodes.iter().any(|node| node.gateway_only) {
+        lines.push(format!("Gateways  {}, besides those", states(true)));
+    }
     lines.extend([
-        format!("Nodes     {up} up, {down} down, {out} out, in epoch {}", status.epoch),
         format!("Release   {}", releases(status)),
         format!("Voters    {}", status.voters.join(", ")),
         format!("Space     {} used, counting every copy", Size(total(|node| node.used_bytes))),
@@ -36,7 +43,9 @@ pub fn describe(status: &Status) -> String {
         format!("Scrub     {}", scrub(status)),
     ]);
     lines.push(String::new());
-    let unusual = |node: &&NodeStatus| standing(node) != "up";
+    let unusual = |node: &&NodeStatus| {
+        node.state != NodeState::Up || !node.reporting || node.draining || node.maintenance
+    };
     if nodes.len() <= LISTED_MAX {
         lines.push(node_table(status, nodes.iter()));
     } else {
@@ -110,7 +119,8 @@ pub fn node_table<'a>(status: &Status, nodes: impl Iterator<Item = &'a NodeStatu
     ];
     let row = |node: &NodeStatus| {
         let reported = |figure: String| if node.reporting { figure } else { "-".into() };
-        let counted = |figure: String| reported(if node.has_figures() { figure } else { "?".into() });
+        let stored = |figure: String| if node.gateway_only { "-".into() } else { reported(figure) };
+        let counted = |figure: String| stored(if node.has_figures() { figure } else { "?".into() });
         [
             node.name.clone(),
             standing(node),
@@ -121,9 +131,9 @@ pub fn node_table<'a>(status: &Status, nodes: impl Iterator<Item = &'a NodeStatu
             counted(node.objects.to_string()),
             counted(Size(node.used_bytes).to_string()),
             counted(Size(node.free_bytes).to_string()),
-            reported(node.logs.to_string()),
+            stored(node.logs.to_string()),
             reported(node.attached_disks.to_string()),
-            reported(working_drives(node)),
+            stored(working_drives(node)),
             version(node).into(),
         ]
     };
@@ -149,5 +159,6 @@ fn standing(node: &NodeStatus) -> String {
     };
     let draining = if node.draining { ",draining" } else { "" };
     let maintenance = if node.maintenance { ",maintenance" } else { "" };
-    format!("{state}{draining}{maintenance}")
+    let role = if node.gateway_only { ",gateway-only" } else { "" };
+    format!("{state}{role}{draining}{maintenance}")
 }

@@ -246,6 +246,7 @@ fn config(settings: &Settings, front_ends: &FrontEnds) -> Config {
             && settings.advertise.parse::<std::net::SocketAddr>().is_ok(),
         rack: settings.rack.clone(),
         weight: settings.weight,
+        gateway_only: settings.gateway_only,
         join: settings.join.iter().map(|address| address.as_str().into()).collect(),
         bootstrap: settings.bootstrap,
         convert: settings.convert,

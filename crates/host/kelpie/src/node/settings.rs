@@ -48,6 +48,10 @@ pub struct Flags {
     /// on a faster device [default: objects go in --data]
     #[arg(long, value_name = "DIR")]
     drive: Vec<Parsed<PathBuf>>,
+    /// Only serve this host's guests: never vote, keep a log or hold an object. --data then has no disk's data.
+    /// The node still has the cluster's secret
+    #[arg(long)]
+    gateway_only: bool,
     /// A folder on tmpfs, outside --data, for what must outlive the process but not a reboot
     /// [default: /dev/shm/kelpie-UID]
     #[arg(long, value_name = "DIR")]
@@ -170,6 +174,7 @@ pub struct Settings {
     /// These two are as the cluster lists them.
     pub data_path: String,
     pub drives: Vec<String>,
+    pub gateway_only: bool,
     pub run_dir: PathBuf,
     pub anchor: Option<PathBuf>,
     pub secret_file: PathBuf,
@@ -230,6 +235,7 @@ impl Flags {
                 .iter()
                 .map(|path| exact_drive_name(path))
                 .collect::<Result<_>>()?,
+            gateway_only: self.gateway_only || file.gateway_only,
             run_dir: self.run_dir.or(file.run_dir).unwrap_or_else(kelpie_os::default_run_dir),
             anchor: self.anchor.or(file.anchor),
             secret_file: common
@@ -295,6 +301,11 @@ impl Flags {
         kelpie_node_api::check_name(&settings.name).map_err(|error| Error::Usage(error.to_string()))?;
         if settings.host.len().max(settings.rack.len()) > LABEL_LENGTH_MAX {
             return Err(Error::Usage(format!("--host and --rack may have up to {LABEL_LENGTH_MAX} bytes")));
+        }
+        if settings.gateway_only && (settings.bootstrap || !settings.drives.is_empty()) {
+            return Err(Error::Usage(
+                "a --gateway-only node stores nothing, so it takes no --drive and no --bootstrap".into(),
+            ));
         }
         if settings.drives.len() > DRIVES_MAX {
             return Err(Error::Usage(format!("a node may have up to {DRIVES_MAX} drives")));

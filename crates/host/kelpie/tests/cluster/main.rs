@@ -21,6 +21,7 @@ mod drives;
 mod failures;
 mod formats;
 mod founders;
+mod gateway_only;
 mod gateways;
 mod groups;
 mod guests;

@@ -351,6 +351,7 @@ fn a_limit_keeps_the_cap_that_another_command_has_just_set() {
 fn node(name: &str, state: NodeState, reporting: bool) -> NodeStatus {
     NodeStatus {
         drives: Vec::new(),
+        gateway_only: false,
         name: name.into(),
         state,
         reporting,

@@ -99,6 +99,14 @@ pub fn run_seed_with_groups(seed: u64) -> Summary {
     run(seed, Variant::Groups)
 }
 
+/// The same seed, with gateway-only nodes beside the others.
+///
+/// # Panics
+/// As [`run_seed`] does.
+pub fn run_seed_with_gateways(seed: u64) -> Summary {
+    run(seed, Variant::Gateways)
+}
+
 /// The same seed's faults, among 12 to 16 nodes.
 ///
 /// # Panics
@@ -117,6 +125,7 @@ enum Variant {
     Fleet,
     Drivers,
     Groups,
+    Gateways,
 }
 
 impl Variant {
@@ -133,6 +142,7 @@ impl Variant {
             Self::Groups => {
                 Plan { groups: true, layout: Layout { bounds: Bounds::STANDARD, ..plan.layout }, ..plan }
             }
+            Self::Gateways => plan.with_gateways(seed),
             Self::Fleet => Plan::draw_fleet(seed),
             Self::Chores => Plan { chores: plan::draw_chores(seed, plan.layout.nodes), ..plan },
         }

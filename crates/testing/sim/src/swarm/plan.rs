@@ -135,6 +135,13 @@ impl Plan {
         Self { filling: Some(Filling::draw(seed)), ..self }
     }
 
+    /// They can join only a cluster that has been upgraded.
+    pub fn with_gateways(mut self, seed: u64) -> Self {
+        self.layout.gateways = 2 + seed as usize % 4;
+        self.layout.newest_format = kelpie_membership::Release::this().newest_format;
+        self
+    }
+
     pub fn draw(seed: u64) -> Self {
         Self::draw_among(seed, &[3, 4, 5, 5, 5, 6, 6, 7, 7, 8, 9])
     }
@@ -159,6 +166,7 @@ impl Plan {
                 false => kelpie_membership::Release::this().newest_format,
             },
             older_nodes: 0,
+            gateways: 0,
             drives,
             thread_stall_max: Duration::from_millis([0, 1, 8, 50][seed as usize % 4]),
             gateway_threads: [1, 2, 4][seed as usize / 4 % 3],

@@ -28,6 +28,7 @@ mod former_members;
 mod full_keepers;
 mod full_schedules;
 mod full_vms;
+mod gateway_only;
 mod groups;
 mod incumbents;
 mod inodes;

@@ -224,7 +224,7 @@ impl Reservations {
     ///
     /// A VM must be able to start while the voters can't agree, so a failure to reach them is no error.
     async fn was_removed_meanwhile(&self, node: &str, deadline: Instant) -> bool {
-        if self.cx.peers.view().named(node).is_some_and(|it| !it.takes_data()) {
+        if self.cx.peers.view().named(node).is_some_and(kelpie_epoch::Member::is_leaving) {
             let order = || self.cx.membership.request(Request::Remove { nodes: Vec::new() });
             let supersede = async { while order().await == Err(RequestError::Superseded) {} };
             let _ = self.cx.rt().deadline(deadline, supersede).await;

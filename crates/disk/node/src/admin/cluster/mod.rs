@@ -64,7 +64,8 @@ pub(crate) fn ids_to_give_up(view: &View, names: &[String]) -> Result<Vec<NodeId
 fn check_enough_survive(view: &View, lost: &[NodeId]) -> Result<(), Refusal> {
     let mut survivors = view.counted_hosts();
     let hosts = survivors.len();
-    lost.iter().filter_map(|&node| view.member(node)).for_each(|it| _ = survivors.remove(&it.host));
+    let lost = Vec::from_iter(lost.iter().filter_map(|&node| view.storage_member(node)));
+    lost.iter().for_each(|it| _ = survivors.remove(&it.host));
     let needed = survivors_needed(hosts, !view.allows(Feature::RuleOfATenth));
     if lost.is_empty() || survivors.len() >= needed {
         return Ok(());
@@ -263,9 +264,10 @@ impl ClusterAdmin {
         ticket: OrderTicket,
     ) -> Result<(), Error> {
         let lost = ids_to_give_up(view, names)?;
-        let reports = self.reports.gather(view, |_| true, &[]).await;
+        // Gateways too: a salvage must reach every writer and every cache, or else bar it.
+        let reports = self.reports.gather_from_everybody(view, |_| true).await;
         let is_forked = reports.iter().flatten().any(|report| !report.keeper.forks.is_empty());
-        for (member, report) in view.members.iter().zip(reports) {
+        for (member, report) in view.everybody().zip(reports) {
             let why = match (lost.contains(&member.id), report) {
                 (true, Some(_)) => format!("{} still answers, so it isn't lost", member.name),
                 (false, None) => {
@@ -287,7 +289,7 @@ impl ClusterAdmin {
             let (view, mut outcome) = (self.view_that_all_holders_have().await?, Salvaged::Done);
             // One that is down or sick may be the last keeper of some log, so the work isn't done without it.
             // The sick come last, and so are left only what nobody else could do.
-            let mut members = Vec::from_iter(&view.members);
+            let mut members = Vec::from_iter(view.everybody());
             members.sort_by_key(|member| member.sickness.is_some());
             for member in members {
                 let salvage = Salvage { epoch: view.number, kept: kept.into() };
@@ -316,11 +318,11 @@ impl ClusterAdmin {
         let give_up = self.cx.rt().now() + FENCE_TIMEOUT;
         loop {
             let view = self.cx.peers.view();
-            let reports = self.reports.gather(&view, |_| true, &[]).await;
+            let reports = self.reports.gather_from_everybody(&view, |_| true).await;
             let behind = reports.iter().position(|it| it.as_ref().is_none_or(|it| it.epoch < view.number));
             let Some(behind) = behind else { return Ok(view) };
             if self.cx.rt().now() >= give_up {
-                let node = &view.members[behind].name;
+                let node = view.everybody().nth(behind).map(|it| &it.name);
                 tracing::warn!(node, "no log is salvaged until this node has heard of the loss");
                 return Err(Error::Unknown);
             }

@@ -58,7 +58,7 @@ impl ClusterAdmin {
         ticket: OrderTicket,
     ) -> Result<(), Error> {
         let request = |on, ticket| self.cx.request(Request::Maintenance { node, on }, ticket);
-        let leaver = view.member(node).filter(|it| it.state == State::Up && !it.maintenance);
+        let leaver = view.storage_member(node).filter(|it| it.state == State::Up && !it.maintenance);
         // Otherwise it has stopped already, or the voters have a better reason to refuse.
         let Some(leaver) = leaver.filter(|it| view.check_stop(&it.host).is_ok()) else {
             return request(true, ticket).await;

@@ -129,7 +129,9 @@ impl Answers<'_> {
 
     /// Everything was on three hosts when the epoch's losses were last emptied, so it takes three to lose any.
     fn may_lose_data(&self) -> bool {
-        let is_empty = |node| self.holdings.get(node).is_some_and(Holdings::is_empty);
+        let is_empty = |node: &NodeId| {
+            self.view.is_gateway_only(*node) || self.holdings.get(node).is_some_and(Holdings::is_empty)
+        };
         if !self.leaving.is_empty() && self.leaving.iter().all(is_empty) {
             return false;
         }
@@ -225,7 +227,9 @@ impl Assessor {
 
     async fn take_inventory<'a>(&self, view: &'a View, leaving: &'a [NodeId]) -> Inventory<'a> {
         let ask = async |member: &Member| Some((member.id, self.ask_for_holdings(member.id).await?));
-        let holdings = join_all(view.members.iter().map(ask)).await.into_iter().flatten().collect();
+        // A gateway that leaves may have disks attached.
+        let asked = view.members.iter().chain(view.gateways.iter().filter(|it| leaving.contains(&it.id)));
+        let holdings = join_all(asked.map(ask)).await.into_iter().flatten().collect();
         let answers = Answers { view, leaving, holdings };
         let logs = answers.remainders();
         let (listed, unread_shards) = self.listed_disks(&logs).await;

@@ -12,7 +12,7 @@ impl RollCall<'_> {
     /// Sorted so that `node9` comes before `node10`.
     pub fn nodes(&self) -> Vec<NodeStatus> {
         let mut nodes: Vec<_> = self
-            .all()
+            .everybody()
             .map(|(member, report)| node_status(self.view, member, self.state(member), report))
             .collect();
         nodes.sort_by_cached_key(|node| (node.name.len(), node.name.clone()));
@@ -61,12 +61,13 @@ impl RollCall<'_> {
 
     pub fn traffic(&self) -> Traffic {
         let mut total = Traffic::default();
-        self.answers().for_each(|report| total.add(&report.traffic));
+        self.answers_of_everybody().for_each(|report| total.add(&report.traffic));
         total
     }
 
     pub fn busiest_disks(&self) -> Vec<DiskLoad> {
-        let mut loads: Vec<_> = self.answers().flat_map(|report| report.busiest.clone()).collect();
+        let mut loads: Vec<_> =
+            self.answers_of_everybody().flat_map(|report| report.busiest.clone()).collect();
         loads.retain(|load| load.iops > 0);
         loads.sort_by_key(|load| Reverse(load.iops));
         loads.truncate(BUSIEST);
@@ -75,7 +76,8 @@ impl RollCall<'_> {
 }
 
 fn node_status(view: &View, member: &Member, state: State, report: Option<&NodeReport>) -> NodeStatus {
-    let figure = |get: fn(&NodeReport) -> u64| report.map_or(0, get);
+    let of_storage = report.filter(|_| !member.is_gateway_only());
+    let figure = |get: fn(&NodeReport) -> u64| of_storage.map_or(0, get);
     NodeStatus {
         name: member.name.clone(),
         state: match state {
@@ -86,6 +88,7 @@ fn node_status(view: &View, member: &Member, state: State, report: Option<&NodeR
         address: member.address.to_string(),
         host: member.host.clone(),
         rack: member.rack.clone(),
+        gateway_only: member.is_gateway_only(),
         draining: member.draining,
         maintenance: member.maintenance,
         version: view.releases.get(&member.id).map(|release| release.version.clone()),
@@ -95,10 +98,10 @@ fn node_status(view: &View, member: &Member, state: State, report: Option<&NodeR
         used_bytes: figure(|r| r.holder.used_bytes),
         free_bytes: figure(|r| r.holder.free_bytes),
         logs: figure(|r| r.keeper.logs),
-        attached_disks: figure(|r| r.attached_disks),
+        attached_disks: report.map_or(0, |r| r.attached_disks),
         bytes_copied: figure(|r| r.holder.bytes_copied),
         traffic: report.map(|report| report.traffic.clone()).unwrap_or_default(),
-        scrub: report.map(|report| scrub_progress(report.holder.scrub)).unwrap_or_default(),
-        drives: report.map(|report| report.drives.clone()).unwrap_or_default(),
+        scrub: of_storage.map(|report| scrub_progress(report.holder.scrub)).unwrap_or_default(),
+        drives: of_storage.map(|report| report.drives.clone()).unwrap_or_default(),
     }
 }

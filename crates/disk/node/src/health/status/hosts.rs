@@ -14,7 +14,7 @@ pub(crate) fn host_warnings(cx: &Context) -> Vec<String> {
     let me = cx.membership.name();
     // The logs are there, and so may be files that aren't Kelpie's. A node's usage counts neither.
     let file_system = kelpie_epoch::Usage::new(cx.folder.used_space(), cx.folder.free_space());
-    let fullness = file_system.is_nearly_full().then(|| {
+    let fullness = (file_system.is_nearly_full() && !cx.membership.is_gateway_only()).then(|| {
         format!(
             "the file system of {me}'s data folder is nearly full ({:.0}%), and writes stop when it is; {}",
             100.0 * file_system.fullness(),

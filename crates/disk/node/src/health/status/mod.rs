@@ -3,6 +3,7 @@
 mod deleted;
 mod drives;
 mod figures;
+mod gateways;
 mod hosts;
 mod problems;
 mod resume;
@@ -77,8 +78,10 @@ impl Stranded {
 /// The members of one epoch, and what each has answered.
 struct RollCall<'a> {
     view: &'a View,
-    /// One for each member, in order.
+    /// One for each storage node, in order.
     reports: Vec<Option<NodeReport>>,
+    /// The same for the gateway-only nodes.
+    of_gateways: Vec<Option<NodeReport>>,
     /// The voters without whom no epoch can be agreed.
     awaited: Option<Awaited>,
     /// The neighbours that don't answer this node's heartbeats.
@@ -152,7 +155,7 @@ impl RollCall<'_> {
         }
         let kept: BTreeSet<_> = self.answers().flat_map(|report| &report.keeper.shards).collect();
         let unkept = (0..SHARDS).map(LogId).filter(|shard| !kept.contains(shard));
-        let stopped = self.answers().flat_map(|report| &report.stopped).map(|&(log, _)| log);
+        let stopped = self.answers_of_everybody().flat_map(|report| &report.stopped).map(|&(log, _)| log);
         stranded.logs.iter().copied().chain(stopped).chain(unkept).collect()
     }
 
@@ -204,10 +207,22 @@ impl StatusCollector {
     async fn look(&self, view: &View, scope: Scope) -> Look {
         let deadline = self.cx.rt().now() + STATUS_TIMEOUT;
         let reports = self.current_reports(view);
-        let ((reports, are_outdated), awaited) = futures::join!(reports, self.cx.membership.awaited_voters());
+        let ((mut reports, are_outdated), awaited) =
+            futures::join!(reports, self.cx.membership.awaited_voters());
+        let of_gateways = reports.split_off(view.members.len());
         let suspects = self.cx.membership.suspects();
         let ((emptied, reached, running), is_congested) = (Default::default(), self.cx.peers.is_congested());
-        let mut roll = RollCall { view, reports, awaited, suspects, emptied, reached, running, is_congested };
+        let mut roll = RollCall {
+            view,
+            reports,
+            of_gateways,
+            awaited,
+            suspects,
+            emptied,
+            reached,
+            running,
+            is_congested,
+        };
         roll.running = roll.running_unheard(&self.cx.membership.heard());
         let of_those_out =
             self.reports.gather(view, |member| view.losses.accepted && member.state == State::Out, &[]);
@@ -244,6 +259,7 @@ impl StatusCollector {
         let soon = deadline.min(self.cx.rt().now() + NAMING_TIMEOUT);
         problems
             .extend(roll.shortcomings(&self.cx.catalog.recall_names(&roll.disks_of_examples(), soon).await));
+        problems.extend(roll.problems_of_gateways());
         if are_outdated {
             problems.push("some nodes were too slow to report again, now that all have the epoch".into());
         }
@@ -275,6 +291,7 @@ impl StatusCollector {
                 roll.ailing_drives(),
                 roll.nearly_full(),
                 roll.host_warnings(),
+                roll.warnings_of_gateways(),
             ]
             .concat(),
             stranded: self.name_logs(stranded.logs, deadline).await,
@@ -293,15 +310,15 @@ impl StatusCollector {
         // While agreement is halted, a node that is down may well be back. The operator must see that.
         let is_asked = |member: &Member| member.state != State::Out;
         let was_known_to_all = self.epoch_known_to_all.get() == view.number;
-        let reports = self.reports.gather(view, is_asked, &[]).await;
+        let reports = self.reports.gather_from_everybody(view, is_asked).await;
         let has_epoch = |(member, report): (&Member, &Option<NodeReport>)| {
-            !is_asked(member) || report.as_ref().is_some_and(|report| report.epoch == view.number)
+            report.as_ref().map_or(!gateways::is_awaited(member), |report| report.epoch == view.number)
         };
-        if was_known_to_all || !view.members.iter().zip(&reports).all(has_epoch) {
+        if was_known_to_all || !view.everybody().zip(&reports).all(has_epoch) {
             return (reports, false);
         }
         self.epoch_known_to_all.set(view.number);
-        let again = view.members.iter().map(async |member| {
+        let again = view.everybody().map(async |member| {
             let report = is_asked(member).then(|| self.reports.ask(member.id, Vec::new()))?;
             self.cx.rt().deadline(deadline, report).await.ok()?
         });
@@ -352,7 +369,7 @@ impl StatusCollector {
 
     /// A sentence for each log that can't be replayed.
     async fn stopped_logs(&self, roll: &RollCall<'_>, deadline: Instant) -> Vec<String> {
-        let stopped = roll.answers().flat_map(|report| report.stopped.clone());
+        let stopped = roll.answers_of_everybody().flat_map(|report| report.stopped.clone());
         let causes: BTreeMap<_, _> = stopped.take(STOPPED_MAX).collect();
         let names = self.name_logs(causes.keys().copied().collect(), deadline).await;
         let describe = |(name, (log, cause)): (String, (LogId, String))| {

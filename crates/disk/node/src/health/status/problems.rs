@@ -435,7 +435,8 @@ impl RollCall<'_> {
     }
 
     pub fn broken_links(&self) -> Vec<String> {
-        let mut cut_off: Vec<_> = self.answered().filter(|(_, report)| !report.relayed.is_empty()).collect();
+        let answered = self.everybody().filter_map(|(member, report)| Some((member, report?)));
+        let mut cut_off: Vec<_> = answered.filter(|(_, report)| !report.relayed.is_empty()).collect();
         // A node that has lost many links is the likeliest culprit.
         cut_off.sort_by_key(|(member, report)| (std::cmp::Reverse(report.relayed.len()), &member.name));
         let describe = |(member, report): (&Member, &NodeReport)| {

@@ -62,6 +62,15 @@ impl Budget {
 
     /// Counts the node as harmed, if the limits allow that.
     pub fn try_harm(&mut self, index: usize) -> bool {
+        self.is_gateway_only(index) || self.try_harm_folder(index)
+    }
+
+    /// Its folder is no loss, whatever befalls it.
+    fn is_gateway_only(&self, index: usize) -> bool {
+        self.cluster.member(index).is_gateway_only()
+    }
+
+    fn try_harm_folder(&mut self, index: usize) -> bool {
         let allowed = self.try_harm_drive(index);
         self.harmed_folders.extend(allowed.then_some(index));
         allowed
@@ -76,7 +85,7 @@ impl Budget {
 
     /// The same, for a node whose bits are to be flipped.
     pub fn try_rot(&mut self, index: usize) -> bool {
-        let allowed = self.try_harm(index);
+        let allowed = self.try_harm_folder(index);
         self.rotten.extend(allowed.then_some(index));
         allowed
     }
@@ -93,6 +102,9 @@ impl Budget {
 
     pub fn note_emptied(&mut self, index: usize) {
         self.rotten.remove(&index);
+        if self.is_gateway_only(index) {
+            return;
+        }
         self.harmed.insert(index);
         self.harmed_folders.insert(index);
         self.emptied.insert(index);
@@ -138,6 +150,7 @@ impl Budget {
     /// The hosts that will be left to hold data.
     fn hosts_without(&self, node: Option<usize>) -> BTreeSet<usize> {
         let stays = |&index: &usize| ![self.drained, node].contains(&Some(index)) && !self.is_gone(index);
-        self.cluster.nodes().filter(stays).map(|index| self.cluster.member(index).host).collect()
+        let storing = self.cluster.nodes().filter(|&index| !self.is_gateway_only(index));
+        storing.filter(stays).map(|index| self.cluster.member(index).host).collect()
     }
 }

@@ -98,7 +98,8 @@ impl Nemesis {
     /// Whether the faults alone may have left some set of keepers or voters with fewer than three members above doubt.
     fn may_lack_a_quorum(&self) -> bool {
         let is_disturbed = |index: &usize| self.budget.is_harmed(*index) || self.disturbed.0.contains(index);
-        let disturbed = self.cluster.nodes().filter(is_disturbed);
+        let storing = self.cluster.nodes().filter(|&index| !self.cluster.member(index).is_gateway_only());
+        let disturbed = storing.filter(is_disturbed);
         let hosts: BTreeSet<_> = disturbed.map(|index| self.cluster.member(index).host).collect();
         self.budget.host_count().min(FULL_SET) < QUORUM + hosts.len()
     }
