@@ -1,7 +1,9 @@
 """Block devices in memory that stand in for each host's drives, and caps on what a device does."""
 
 import contextlib
+import fcntl
 import os
+import struct
 from collections.abc import Iterable, Iterator
 from dataclasses import dataclass
 from pathlib import Path
@@ -12,6 +14,8 @@ from .machine import BLKIO, MIB, Failure, call
 # They take memory only for what is written.
 SIZES_GIB = {"log": 32, "drive": 256}
 JOURNAL_MIB = 64
+# From Linux's ext4.h.
+EXT4_IOC_SHUTDOWN, EXT4_GOING_FLAGS_NOLOGFLUSH = 0x8004587D, 2
 
 
 @dataclass(frozen=True)
@@ -52,6 +56,16 @@ def in_memory(folder: Path, gib: int) -> Iterator[Path]:
     finally:
         # A killed node's files stay open until the kernel has finished its I/O.
         call("umount", "--no-mtab", "--lazy", folder)
+
+
+def kill(folder: Path) -> None:
+    """Has every later write and sync fail, on a device that `in_memory` made."""
+    assert folder.is_mount(), "this would stop a file system that isn't the row's own"
+    root = os.open(folder, os.O_RDONLY)
+    try:
+        fcntl.ioctl(root, EXT4_IOC_SHUTDOWN, struct.pack("I", EXT4_GOING_FLAGS_NOLOGFLUSH))
+    finally:
+        os.close(root)
 
 
 def can_cap() -> bool:

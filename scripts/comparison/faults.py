@@ -1,24 +1,26 @@
 """The rows in which a host is harmed half-way through a load."""
 
+import contextlib
 import os
 import signal
 import threading
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import AbstractContextManager
 
 from . import machine, stalls
 from .clusters import REPAIR_AFTER_SECONDS, Cluster, Kelpie, Replicated, host_disks
-from .hosts import NODES
+from .hosts import NODES, Switched
 from .machine import Failure, Json, wait_until
 from .trial import Note, Trial
 
 REPAIR_PATIENCE_SECONDS = 300
 SLOW_DRIVE_OPERATIONS = 50
 SATURATED_DISK_MIB = 32
+# The switch is out for so long, and then works for so long before the fault.
+BLIP_SECONDS, RESPITE_SECONDS = 1, 1
 
-MarkedLoad = AbstractContextManager[tuple[Json, Note]]
+MarkedLoad = contextlib.AbstractContextManager[tuple[Json, Note]]
 
 
 def longest_wait(phase: Json) -> float:
@@ -91,6 +93,22 @@ class Fault:
 
 def even_load(trial: Trial, lost: int, before: float, after: float) -> MarkedLoad:
     return trial.marked_load(trial.many(spared=max(1, lost)), trial.peak_load, before, after)
+
+
+@contextlib.contextmanager
+def load_with_a_blip(trial: Trial, lost: int, before: float, after: float) -> Iterator[tuple[Json, Note]]:
+    """`even_load`, with an outage of the switch that ends just before the mark."""
+    hosts, uris = trial.cluster.hosts, trial.many(spared=max(1, lost))
+    assert isinstance(hosts, Switched), "the plan gives this row links"
+
+    def blip(mark: float) -> None:
+        machine.sleep_until(mark - RESPITE_SECONDS - BLIP_SECONDS)
+        hosts.set_forwarding(False)
+        machine.sleep_until(mark - RESPITE_SECONDS)
+        hosts.set_forwarding(True)
+
+    with trial.marked_load(uris, trial.peak_load, before + BLIP_SECONDS + RESPITE_SECONDS, after, blip) as marked:
+        yield marked
 
 
 def bursty_load(trial: Trial, lost: int, before: float, after: float) -> MarkedLoad:

@@ -116,6 +116,11 @@ class Switched(Loopback):
         for command in at_host:
             call(*self.enter(host), *command.split())
 
+    def set_forwarding(self, is_on: bool) -> None:
+        """A switch that doesn't forward leaves the links up, so that hosts notice only by their silence."""
+        for host in range(NODES):
+            call("ip", "link", "set", f"port{host}", *(["master", "switch"] if is_on else ["nomaster"]))
+
     def address(self, host: int) -> str:
         return f"198.18.0.{host + 1}"
 

@@ -5,7 +5,7 @@ from argparse import ArgumentTypeError, Namespace
 from collections.abc import Callable
 from dataclasses import dataclass, replace
 
-from . import backups, faults, limits, overload, rows, six_hosts, spread
+from . import backups, faults, limits, log_device, overload, rows, six_hosts, spread
 from .clusters import host_disks
 from .faults import fault_row
 from .hosts import GATEWAYS, NODES
@@ -59,6 +59,7 @@ EXPERIMENTS = {
         six_hosts.aged, ON_SIX_HOSTS - {"first"}, "six-hosts", has_scaled_caches=True, gbit=10
     ),
     "six-hosts-backups": Experiment(backups.backed_up, {"kelpie"}, "six-hosts", gbit=10),
+    "dead-log-device": Experiment(log_device.dies, KELPIES, "six-hosts", gbit=10, prefers_devices=True),
     "host-4x": Experiment(rows.fast_host(4), WITH_CEPH | {"floor"}, "small-host"),
     "host": Experiment(fault_row(faults.freeze, 30, 30, 1, faults.recorded_load), WITH_FLOOR | {"null"}, "host"),
     "aged": Experiment(
@@ -99,6 +100,9 @@ EXPERIMENTS = {
     "pause": Experiment(fault_row(faults.pause, 10, 15), KELPIES, "many", True),
     "restart": Experiment(fault_row(faults.restart, 10, 15), KELPIES, "many", True),
     "freeze": Experiment(fault_row(faults.freeze, 30, 30, 1), WITH_FLOOR, "many"),
+    "freeze-after-blip": Experiment(
+        fault_row(faults.freeze, 10, 10, 1, faults.load_with_a_blip), KELPIES, "many", gbit=10
+    ),
     "second-failure": Experiment(fault_row(faults.freeze_two, 10, 30, 2), KELPIES, "many"),
     "overload": Experiment(overload.overload("mixed"), {"kelpie"}, "many"),
     "overload-4k": Experiment(overload.overload("4k"), {"kelpie"}, "many"),
@@ -153,6 +157,8 @@ GROUPS = {
         "bursts",
         "aged",
         "slow-drive",
+        "freeze-after-blip",
+        "dead-log-device",
         "boot",
         "takeover",
         "takeover:1g",
@@ -219,6 +225,7 @@ def row_of(name: str, asked: Setup) -> Row:
         "takes :capped only with :drive": asked.capped and not asked.quartered,
         "doesn't take :devices": asked.devices and not (has_six_hosts or is_large),
         "doesn't take :drive": asked.quartered and not has_six_hosts,
+        "needs its devices": name == "dead-log-device" and (asked.tmpfs or asked.quartered),
         "has no links to cap": asked.gbit and is_large,
     }
     for why, applies in refusals.items():

@@ -196,13 +196,24 @@ class Trial:
         return report
 
     @contextlib.contextmanager
-    def marked_load(self, uris: list[str], flags: Words, before: float, after: float) -> Iterator[tuple[Json, Note]]:
-        """Enters the block at the mark, handing it the report to be and a function that labels the plot."""
+    def marked_load(
+        self,
+        uris: list[str],
+        flags: Words,
+        before: float,
+        after: float,
+        prelude: Callable[[float], None] = lambda mark: None,
+    ) -> Iterator[tuple[Json, Note]]:
+        """Enters the block at the mark, handing it the report to be and a function that labels the plot.
+
+        `prelude` has the time until then, and is told when that is.
+        """
         warm_up = self.seconds(5)
         start = time.time() + 2 + warm_up
         marks: list[Json] = []
         flags = [*flags, "--start-at", start, "--mark-at", start + before]
         with self.load(uris, flags, before + after, warm_up) as report:
+            prelude(start + before)
             sleep_until(start + before)
             yield report, lambda label: marks.append({"unix": time.time(), "label": label})
         self.plot(report, marks, before + after)
