@@ -28,6 +28,6 @@ Printing every message that the trace hashes then showed it at once. An `Ask` in
 ## What is left
 
 - The membership keeps its own calls and adds its own slack, from the same `Congestion`, since it runs before there are `Peers`.
-- The estimates were moved, and not merged. Latency, backlogs and stores each still remember a stall for their own time.
+- The estimates were moved, and not merged. Latency, backlogs and stores each have their own memory, and [are cleared together](shared-trouble.md).
 - Reads still gather by themselves, since which holder a read goes to depends on the messages that it could join.
 - There are still three loops that hedge, since they wait for different things: a quorum for each record, the first answer, and three copies of five.

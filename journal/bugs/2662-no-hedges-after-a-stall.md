@@ -1,10 +1,6 @@
 # Bug 2662: for 10 s after a stall, reads don't go round a hung holder
 
-Status: partly fixed.
-
-Harm: stop.
-
-Known issue: If a holder hangs just as a stall or overload of all three ends, reads that are sent to it before any of them has answered quickly wait for up to 10 s.
+Status: fixed.
 
 ## How it showed
 
@@ -18,9 +14,7 @@ A hedge is put off while all of a read's holders have long queues. A queue count
 
 For hedges, a queue is short again once a call that was made after its last slow answer has had a quick one. Writes still go by the longer memory, since their queues fill and empty with each checkpoint.
 
-## What is left, and why
-
-Until that quick answer, the gateway knows nothing that tells a hung holder from a long queue, and hedging into a long queue is bug 2496. Ending the wait when the holder is marked down would help for a frozen host. That wasn't built.
+That left reads that were sent before any quick answer. Now [trouble that most nodes shared is forgotten](../shared-trouble.md) half a second after its last sign, and a read that is waiting then is hedged.
 
 ## Cost
 
@@ -28,5 +22,5 @@ One look-up in a small map for each answer about guests' data. It wasn't timed. 
 
 ## Tests
 
-`reads::reads_go_round_a_hung_drive_at_once_though_all_holders_have_lately_stalled` waited 3 s without the fix. `the_first_reads_after_a_stall_go_round_a_hung_drive_at_once` is expected to fail.
+`reads::reads_go_round_a_hung_drive_at_once_though_all_holders_have_lately_stalled` waited 3 s without the fix. `the_first_reads_after_a_stall_go_round_a_hung_drive_at_once` failed until the second fix. `outages::` has other outages, and writes.
 The script that first showed it was run once on a debug build. No read of 8,167 waited over 0.3 s.

@@ -701,7 +701,7 @@ Each bug that isn't fixed is among the [known issues](../../README.md#known-issu
 | [2647](2647-hidden-qemu-loses-its-hold.md) | with `hidepid`, an idle NBD guest loses its hold on its disk when its node restarts | fixed |
 | [2660](2660-many-disks-are-unexamined.md) | among many disks, a removal lists most of them as not looked over | fixed |
 | [2661](2661-read-waits-behind-its-own-writes.md) | on full drives, a read waits behind its connection's writes to other blocks | **open** |
-| [2662](2662-no-hedges-after-a-stall.md) | for 10 s after a stall, reads don't go round a hung holder | **partly fixed** |
+| [2662](2662-no-hedges-after-a-stall.md) | for 10 s after a stall, reads don't go round a hung holder | fixed |
 | [2663](2663-removal-counts-on-an-unread-store.md) | a removal counts on last copies in a store that is still being read for damage | fixed |
 | [2664](2664-discard-of-many-ranges-is-late.md) | a vhost-user discard of many ranges has no answer for 50 s | **partly fixed** |
 | [2680](2680-s3-error-hides-its-cause.md) | an S3 server that can't be reached is reported without the cause | fixed |

@@ -126,8 +126,7 @@ impl Logs {
                 // A fleet's caller is seldom a keeper, and so often meets one that has just lost the race for the log.
                 // That is no sign of overload, so the slack grows in step with the pause.
                 let share = if self.peers().is_fleet() { pause.div_duration_f32(PAUSE_MAX) } else { 1.0 };
-                let wait = self.rt().jitter(self.peers().partial_pause(pause, share));
-                let _ = self.rt().deadline(deadline, self.rt().sleep(wait)).await;
+                let _ = self.rt().deadline(deadline, self.peers().back_off_partly(pause, share)).await;
                 pause = (pause * 2).min(PAUSE_MAX);
             }
         }

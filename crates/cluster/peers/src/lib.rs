@@ -160,6 +160,7 @@ impl Peers {
         peers.serve(&peers.0, |_, _, envelope::Ping| async {});
         peers.serve(&peers.0, |_, _, envelope::Echo(bytes)| async { bytes });
         peers.serve(&peers.0.long_calls, LongCalls::is_running);
+        peers.start_forgetting();
         peers
     }
 

@@ -55,7 +55,7 @@ impl Catalog {
             if rt.now() >= deadline {
                 return Err(Unanswered { maybe_done });
             }
-            rt.sleep(self.peers.pause(RETRY).min(RETRY + (deadline - rt.now()))).await;
+            let _ = rt.deadline(deadline + RETRY, self.peers.back_off(RETRY)).await;
         }
     }
 

@@ -11,7 +11,7 @@ use std::task::{Poll, Waker};
 use std::time::Duration;
 
 use futures::FutureExt;
-use kelpie_env::yield_now;
+use kelpie_env::{Lane, yield_now};
 use kelpie_epoch::{Feature, Nodes};
 use kelpie_peers::{Call, Hedge, Once, Peers};
 use kelpie_types::{BLOCK_SIZE, BlockData, BlockMask, BlockRuns, NodeId, ObjectId};
@@ -172,7 +172,15 @@ impl Reader {
         self.peers.rt().spawn(async move {
             let (rt, mut call) = (this.peers.rt(), pin!(call));
             let is_overtaken = || waiting(&requests).next().is_none();
-            let mut reply = rt.deadline(began + hedge_delay + queueing, call.as_mut()).await;
+            let mut reply = rt.deadline(began + hedge_delay, call.as_mut()).await;
+            let (queued_until, lane) =
+                (began + hedge_delay + queueing, Lane::for_holder(blocks * BLOCK_SIZE));
+            while reply.is_err()
+                && rt.now() < queued_until
+                && !this.peers.standing_backlog(node, lane).is_zero()
+            {
+                reply = rt.deadline(queued_until.min(rt.now() + Hedge::MAX), call.as_mut()).await;
+            }
             // Only a long read can be put off, and it has a message to itself.
             while reply.is_err() && !waiting(&requests).all(|request| this.hedge(&request)) {
                 reply = rt.timeout(hedge_delay, call.as_mut()).await;

@@ -6,7 +6,7 @@ use std::time::Duration;
 use kelpie_env::{Instant, Lane};
 use kelpie_epoch::View;
 use kelpie_peers::{Hedge, Kind};
-use kelpie_types::{COPIES, Position};
+use kelpie_types::{COPIES, NodeId, Position};
 use smallvec::SmallVec;
 
 use super::confirming::Question;
@@ -23,6 +23,8 @@ const WINDOW: usize = 8 << 20;
 const STUBS_MAX: usize = 1024;
 /// Under overload, a record may also take this many times as long as its keepers' queues do.
 const BACKLOG_FACTOR: u32 = 2;
+/// But if those have emptied and one keeper alone is late, only this many times as long as the others take now.
+const STRAGGLER_FACTOR: u32 = 8;
 /// A takeover sends a whole window at once, as may many others, so earlier calls say little of how long it takes.
 const INHERITED_BYTES_PER_SECOND: f64 = 50e6;
 /// How long a member is left alone after an append to it has failed.
@@ -139,6 +141,10 @@ impl Batch {
     }
 }
 
+fn nodes_of(members: &Members, bits: Bits) -> impl Iterator<Item = NodeId> {
+    members.iter().filter(move |(bit, _)| bit & bits != 0).map(|(_, member)| member.seat.node)
+}
+
 impl Shared {
     fn ranking(&self, state: &State) -> Ranking {
         let now = self.rt().now();
@@ -231,8 +237,20 @@ impl Shared {
         let is_inherited = entry.record.author != self.generation;
         let backlog = if is_inherited { state.tail.in_flight() } else { 0 };
         let allowance = Duration::from_secs_f64(backlog as f64 / INHERITED_BYTES_PER_SECOND);
-        let usual = self.logs.peers().hedge_after(self.ranking(state).hedge_delay());
-        Some((entry.sent_at, usual + allowance + BACKLOG_FACTOR * self.backlog(state, entry.sent)))
+        let mut usual = self.ranking(state).hedge_delay();
+        let mut queueing = BACKLOG_FACTOR * self.backlog(state, entry.sent);
+        // A straggler's own silence mustn't make the wait for it longer, nor what is remembered of idle members.
+        if entry.sent.count_ones() == 1 && entry.held.count_ones() as usize >= COPIES - 1 {
+            let (peers, nodes) = (self.logs.peers(), |bits| nodes_of(&state.members, bits));
+            let others =
+                nodes(entry.held).map(|node| peers.expected(node, Kind::Append)).max().unwrap_or_default();
+            let own = nodes(entry.sent).map(|node| peers.usual(node, Kind::Append)).max().unwrap_or_default();
+            usual = usual.min(Hedge::Quorum.after(own.max(others)));
+            if !queueing.is_zero() && peers.is_calm() {
+                queueing = queueing.min(STRAGGLER_FACTOR * others);
+            }
+        }
+        Some((entry.sent_at, self.logs.peers().hedge_after(usual) + allowance + queueing))
     }
 
     /// Says when to look again.
@@ -241,8 +259,8 @@ impl Shared {
         let oldest = if uncommitted.is_empty() { None } else { self.oldest(&self.state.borrow()) };
         let Some((sent_at, delay)) = oldest else { return now };
         if now - sent_at < delay {
-            // Later records may be due sooner, once the queues have gone.
-            return (sent_at + delay).min(now + Hedge::MAX);
+            // It may be due sooner once others have stored it, and so may later records once the queues have gone.
+            return (sent_at + delay).min(now + (now - sent_at).clamp(Hedge::MIN, Hedge::MAX));
         }
         self.logs.0.hedges.update(|count| count + 1);
         if self.state.borrow_mut().hedging.note_stall(*uncommitted.start(), now) {

@@ -29,8 +29,10 @@ pub(crate) struct Backlogs(RefCell<Map<Queue, Backlog>>);
 struct Backlog {
     latest: Answer,
     slowest: Answer,
-    /// A call that was made after both has been answered quickly.
+    /// A call that was made after both has been answered quickly, or most nodes are no longer late.
     has_emptied: bool,
+    /// They were slow because of an outage, and so say nothing of the next burst.
+    is_forgotten: bool,
 }
 
 #[derive(Clone, Copy)]
@@ -55,11 +57,31 @@ impl Backlogs {
     pub fn note_answer(&self, queue: Queue, asked_at: Instant, now: Instant) {
         if now - asked_at >= WAIT_MIN {
             let (latest, mut all) = (Answer { asked_at, at: now }, self.0.borrow_mut());
-            let slower =
-                all.get(&queue).map(|old| old.slowest).filter(|old| old.wait(now) > latest.wait(now));
-            all.insert(queue, Backlog { latest, slowest: slower.unwrap_or(latest), has_emptied: false });
+            let old = all.get(&queue).filter(|old| !old.is_forgotten).map(|old| old.slowest);
+            let slowest = old.filter(|old| old.wait(now) > latest.wait(now)).unwrap_or(latest);
+            all.insert(queue, Backlog { latest, slowest, has_emptied: false, is_forgotten: false });
         } else if let Some(backlog) = self.0.borrow_mut().get_mut(&queue) {
             backlog.has_emptied |= asked_at >= backlog.latest.at;
+        }
+    }
+
+    /// The last time since which two nodes have each given a slow answer.
+    pub fn last_shared_queueing(&self) -> Option<Instant> {
+        let all = self.0.borrow();
+        let answers = || all.iter().map(|(&(node, _), backlog)| (backlog.latest.at, node));
+        let (_, latest) = answers().max()?;
+        answers().filter(|&(_, node)| node != latest).map(|(at, _)| at).max()
+    }
+
+    pub fn longest_of_all(&self, now: Instant) -> Duration {
+        self.0.borrow().keys().map(|&queue| self.longest_wait(queue, now)).max().unwrap_or_default()
+    }
+
+    /// For when the trouble that made most queues long is over.
+    pub fn note_emptied(&self, was_outage: bool) {
+        for backlog in self.0.borrow_mut().values_mut() {
+            backlog.has_emptied = true;
+            backlog.is_forgotten |= was_outage;
         }
     }
 
@@ -71,7 +93,7 @@ impl Backlogs {
     }
 
     pub fn longest_wait(&self, queue: Queue, now: Instant) -> Duration {
-        let backlog = self.0.borrow().get(&queue).copied();
+        let backlog = self.0.borrow().get(&queue).copied().filter(|backlog| !backlog.is_forgotten);
         backlog.map_or(Duration::ZERO, |it| it.slowest.wait(now).max(it.latest.wait(now)))
     }
 

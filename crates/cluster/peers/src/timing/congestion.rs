@@ -12,6 +12,7 @@ use std::sync::{Mutex, MutexGuard};
 use std::time::Duration;
 
 use kelpie_env::Instant;
+use tokio::sync::{Semaphore, SemaphorePermit};
 
 use super::heat::Heat;
 
@@ -19,11 +20,11 @@ use super::heat::Heat;
 const PEERS_MAX: usize = 31;
 const PEERS_MIN: usize = 2;
 /// Every time limit has room for round trips this long.
-const ROUND_TRIP_USUAL: Duration = Duration::from_millis(20);
+pub(super) const ROUND_TRIP_USUAL: Duration = Duration::from_millis(20);
 /// The slowest of a quorum takes several times as long as the median.
 const ROUND_TRIPS_ALLOWED: u32 = 8;
 /// A guest's request may have to outwait a few dead nodes in turn, within its 25 s.
-const SLACK_MAX: Duration = Duration::from_secs(5);
+pub(super) const SLACK_MAX: Duration = Duration::from_secs(5);
 /// Longer than a pause with all the slack, during which there may be no answer to go by.
 const MEMORY: Duration = SLACK_MAX.saturating_mul(2);
 
@@ -34,7 +35,11 @@ const FADES_IN: Duration = Duration::from_secs(8);
 const HOT_PEER_FACTOR: u32 = 4;
 
 /// All of a node's threads share one, since those that make few calls couldn't tell by themselves.
-pub struct Congestion<Peer>(Mutex<RoundTrips<Peer>>);
+pub struct Congestion<Peer> {
+    round_trips: Mutex<RoundTrips<Peer>>,
+    /// Held by the one thread that is timing slow peers again.
+    retiming: Semaphore,
+}
 
 struct RoundTrips<Peer> {
     /// Oldest first.
@@ -43,10 +48,19 @@ struct RoundTrips<Peer> {
     known: Option<(Duration, Instant)>,
     /// The slack that is fading, and since when.
     peak: (Duration, Instant),
+    /// Present while there is slack, fading apart.
+    bout: Option<Bout>,
     /// Only of the peers whose last answer was slow.
     heats: BTreeMap<Peer, Heat>,
     /// Until when some one peer counts as slow.
     hot_until: Instant,
+}
+
+/// A time in which the median round trip is long.
+struct Bout {
+    began: Instant,
+    longest_median: Duration,
+    peak_before: (Duration, Instant),
 }
 
 struct Answer<Peer> {
@@ -57,13 +71,15 @@ struct Answer<Peer> {
 
 impl<Peer> Default for Congestion<Peer> {
     fn default() -> Self {
-        Self(Mutex::new(RoundTrips {
+        let round_trips = Mutex::new(RoundTrips {
+            bout: None,
             answers: VecDeque::new(),
             known: None,
             peak: Default::default(),
             heats: BTreeMap::new(),
             hot_until: Instant::default(),
-        }))
+        });
+        Self { round_trips, retiming: Semaphore::new(1) }
     }
 }
 
@@ -90,7 +106,12 @@ impl<Peer: Copy + Ord> Congestion<Peer> {
         round_trips.present_slack(now).max(round_trips.lasting_slack(now))
     }
 
-    /// The part of that which many peers have borne out.
+    /// The part of that which the latest round trips call for.
+    pub(super) fn present_slack(&self, now: Instant) -> Duration {
+        self.lock().present_slack(now)
+    }
+
+    /// The part that many peers have borne out.
     pub fn lasting_slack(&self, now: Instant) -> Duration {
         self.lock().lasting_slack(now)
     }
@@ -117,8 +138,23 @@ impl<Peer: Copy + Ord> Congestion<Peer> {
         now < self.lock().hot_until
     }
 
+    pub(super) fn claim_retiming(&self) -> Option<SemaphorePermit<'_>> {
+        self.retiming.try_acquire().ok()
+    }
+
+    /// Goes round the peers whose latest answer was slow.
+    pub(super) fn next_slow_peer(&self, after: Option<Peer>) -> Option<Peer> {
+        let round_trips = self.lock();
+        let slow = round_trips.answers.iter().filter(|answer| answer.round_trip > ROUND_TRIP_USUAL);
+        slow.map(|answer| answer.from).min_by_key(|&peer| (Some(peer) <= after, peer))
+    }
+
+    pub(super) fn is_quick(&self, peer: Peer) -> bool {
+        self.lock().answers.iter().any(|answer| answer.from == peer && answer.round_trip <= ROUND_TRIP_USUAL)
+    }
+
     fn lock(&self) -> MutexGuard<'_, RoundTrips<Peer>> {
-        self.0.lock().expect("nothing panics under this lock")
+        self.round_trips.lock().expect("nothing panics under this lock")
     }
 }
 
@@ -147,7 +183,20 @@ impl<Peer> RoundTrips<Peer> {
         };
         let slack = (median.saturating_sub(ROUND_TRIP_USUAL) * ROUND_TRIPS_ALLOWED).min(SLACK_MAX);
         self.known = Some((slack, answers.front().map_or(now, |oldest| oldest.at) + MEMORY));
+        self.follow_bout(median, now);
         slack
+    }
+
+    /// A queue takes longer to build up and drain than any one call waits in it. Slowness that is over sooner than
+    /// that was an outage, whose answers all came as it ended, and it leaves no slack to fade.
+    fn follow_bout(&mut self, median: Duration, now: Instant) {
+        if median > ROUND_TRIP_USUAL {
+            let bout =
+                self.bout.get_or_insert(Bout { began: now, longest_median: median, peak_before: self.peak });
+            bout.longest_median = median.max(bout.longest_median);
+        } else if let Some(bout) = self.bout.take().filter(|bout| now - bout.began < bout.longest_median) {
+            self.peak = bout.peak_before;
+        }
     }
 }
 
@@ -167,5 +216,17 @@ mod tests {
         congestion.note_answer(3, start, now);
         assert_eq!(congestion.slack(now), Duration::from_millis(800));
         assert_eq!(congestion.slack(now + MEMORY), Duration::ZERO);
+    }
+
+    #[test]
+    fn slack_fades_after_a_queue_but_not_after_an_outage() {
+        let at = |millis| Instant::default() + Duration::from_millis(millis);
+        for (quick_again_at, fades) in [(1100, false), (2500, true)] {
+            let congestion = Congestion::default();
+            (0..10).for_each(|peer| congestion.note_answer(peer, at(0), at(1000)));
+            assert_eq!(congestion.slack(at(1000)), SLACK_MAX);
+            (0..10).for_each(|peer| congestion.note_answer(peer, at(quick_again_at), at(quick_again_at)));
+            assert_eq!(congestion.slack(at(quick_again_at)) > Duration::ZERO, fades);
+        }
     }
 }

@@ -62,10 +62,18 @@ pub(super) struct State {
     debt: Cell<usize>,
 }
 
+impl State {
+    pub fn forget(&self) {
+        self.last_copy_lag.forget();
+        self.debt.take();
+    }
+}
+
 impl Peers {
-    /// A hedge's delay, made longer in congestion. It gets less slack than a timeout, since a guest is waiting.
+    /// A hedge's delay, made longer in congestion. It gets less slack than a timeout, and none that is only fading,
+    /// since a guest is waiting.
     pub fn hedge_after(&self, usual: Duration) -> Duration {
-        usual + self.slack() / 4
+        usual + self.0.timing.doubt(self.0.timing.congestion.present_slack(self.rt().now())) / 4
     }
 
     pub fn is_on_probation(&self, holder: NodeId) -> bool {

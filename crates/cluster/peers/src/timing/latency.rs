@@ -10,6 +10,7 @@ use std::time::Duration;
 use kelpie_env::{Instant, Rt};
 use kelpie_types::{Map, NodeId};
 
+use super::forgetting::{QUIET, Trouble};
 use super::slow_calls::SlowCalls;
 use crate::Kind;
 use crate::reachability::locked;
@@ -23,6 +24,13 @@ const SMOOTHING: u32 = 8;
 const FAILURE_COST: Duration = Duration::from_millis(200);
 /// Silence is forgotten when nobody has been waiting for this long.
 const SILENCE_MEMORY: Duration = Duration::from_secs(3);
+/// Most nodes are in trouble if their calls take this long.
+const SLOW: Duration = Duration::from_millis(100);
+/// A census looks at every node, so one is taken at most this often for each kind of call.
+const CENSUS_INTERVAL: Duration = Duration::from_millis(50);
+/// The kinds that guests wait for. Pings would mislead, since they go to the nodes that are late.
+const GUESTS_KINDS: [Kind; 4] = [Kind::Append, Kind::Stage, Kind::Read, Kind::Confirm];
+const WRITES_KINDS: [Kind; 2] = [Kind::Append, Kind::Stage];
 
 #[derive(Clone)]
 pub(super) struct Latencies(Rc<Inner>);
@@ -33,6 +41,8 @@ struct Inner {
     /// Those of them that this thread has used, so that threads meet only at the lock of one node.
     nodes: RefCell<Nodes>,
     slow_calls: SlowCalls,
+    trouble: Rc<Trouble>,
+    next_census: RefCell<Map<Kind, Instant>>,
 }
 
 type Nodes = Map<NodeId, Arc<Mutex<Node>>>;
@@ -65,9 +75,18 @@ struct Estimate {
     waiting: u32,
     /// When the calls that are waiting last made progress.
     stalled_since: Instant,
+    last_answer: Option<Instant>,
+    /// When a call last failed or ended late, unless that has been forgotten.
+    last_slow: Option<Instant>,
+    /// Calls from before this time were caught in trouble that most nodes shared.
+    forgotten_at: Instant,
 }
 
 impl Estimate {
+    fn stall(&self, now: Instant) -> Duration {
+        if self.waiting > 0 { now - self.stalled_since } else { Duration::ZERO }
+    }
+
     fn decayed(&self, now: Instant) -> Duration {
         let halvings = (now - self.as_of).as_secs() / HALF_LIFE.as_secs();
         self.average / (1 << halvings.min(HALVINGS_MAX))
@@ -83,12 +102,19 @@ impl Estimate {
     fn end_call(&mut self, call: &TimedCall, now: Instant) {
         let (old, waited) = (self.decayed(now), now - call.began);
         self.waiting -= 1;
+        if matches!(call.ending, Ending::Answered) {
+            (self.stalled_since, self.last_answer) = (now, Some(now));
+        }
+        if call.began < self.forgotten_at {
+            return;
+        }
+        if call.is_slow(now) {
+            self.last_slow = Some(now);
+        }
         self.as_of = now;
         self.average = match call.ending {
-            Ending::Answered => {
-                self.stalled_since = now;
-                if old.is_zero() { waited } else { (old * (SMOOTHING - 1) + waited) / SMOOTHING }
-            }
+            Ending::Answered if old.is_zero() => waited,
+            Ending::Answered => (old * (SMOOTHING - 1) + waited) / SMOOTHING,
             Ending::Failed => old.max(waited).max(FAILURE_COST),
             Ending::Dropped => old.max(waited),
         };
@@ -167,6 +193,8 @@ impl Latencies {
             shared: RefCell::default(),
             nodes: RefCell::default(),
             slow_calls: SlowCalls::default(),
+            trouble: Rc::default(),
+            next_census: RefCell::default(),
         }))
     }
 
@@ -188,6 +216,76 @@ impl Latencies {
         &self.0.slow_calls
     }
 
+    pub fn trouble(&self) -> &Rc<Trouble> {
+        &self.0.trouble
+    }
+
+    /// Visits the estimates for this kind of call, of the nodes that this thread has used.
+    fn for_each_estimate(&self, kind: Kind, mut visit: impl FnMut(&mut Estimate)) {
+        for node in self.0.nodes.borrow().values() {
+            locked(node).estimates.get_mut(&kind).map(&mut visit);
+        }
+    }
+
+    /// Whether several nodes have been late with this kind of call in the last `period`, and fewer have been prompt.
+    fn are_most_late(&self, kind: Kind, period: Duration, now: Instant) -> bool {
+        let (mut late, mut prompt) = (0, 0);
+        self.for_each_estimate(kind, |estimate| {
+            if estimate.stall(now) >= SLOW || estimate.last_slow.is_some_and(|at| now - at < period) {
+                late += 1;
+            } else if estimate.last_answer.is_some_and(|at| now - at < QUIET) {
+                prompt += 1;
+            }
+        });
+        late > prompt.max(1)
+    }
+
+    /// Whether most nodes are keeping calls of some kind waiting now.
+    pub fn are_most_stalled(&self) -> bool {
+        let now = self.0.rt.now();
+        GUESTS_KINDS.into_iter().any(|kind| self.are_most_late(kind, Duration::ZERO, now))
+    }
+
+    /// For how long at most one node has stored anything. That may be this one, which needs no network.
+    fn standstill_of_writes(&self, now: Instant) -> Duration {
+        let last_stored = |node: &Arc<Mutex<Node>>| {
+            let node = locked(node);
+            WRITES_KINDS.iter().filter_map(|kind| node.estimates.get(kind)?.last_answer).max()
+        };
+        let mut times: Vec<_> = self.0.nodes.borrow().values().filter_map(last_stored).collect();
+        times.sort_unstable();
+        times.iter().nth_back(1).map_or(Duration::MAX, |&at| now - at)
+    }
+
+    /// For a slow call that is about to end.
+    fn take_census(&self, call: &TimedCall, now: Instant) {
+        let next = self.0.next_census.borrow().get(&call.kind).copied().unwrap_or_default();
+        if now >= next && GUESTS_KINDS.contains(&call.kind) {
+            self.0.next_census.borrow_mut().insert(call.kind, now + CENSUS_INTERVAL);
+            if self.are_most_late(call.kind, SLOW.max(now - call.began), now) {
+                let standstill = WRITES_KINDS.contains(&call.kind).then(|| self.standstill_of_writes(now));
+                self.0.trouble.note_sign(now, standstill.unwrap_or_default().min(now - call.began));
+            }
+        }
+    }
+
+    /// Has the nodes that were late start afresh. One that is late still costs a hedge to find out again.
+    pub fn forget_slow_calls(&self) {
+        let now = self.0.rt.now();
+        for kind in GUESTS_KINDS {
+            self.for_each_estimate(kind, |estimate| {
+                if estimate.last_slow.take().is_some() || estimate.stall(now) >= SLOW {
+                    (estimate.average, estimate.forgotten_at) = (Duration::ZERO, now);
+                }
+            });
+        }
+    }
+
+    pub fn usual(&self, node: NodeId, kind: Kind) -> Duration {
+        let now = self.0.rt.now();
+        self.with_node(node, |node| node.estimates.get(&kind).map_or(Duration::ZERO, |it| it.decayed(now)))
+    }
+
     pub fn begin(&self, node: NodeId, kind: Kind) -> TimedCall {
         let now = self.0.rt.now();
         let answers_before = self.with_node(node, |record| {
@@ -203,10 +301,8 @@ impl Latencies {
     pub fn expected(&self, node: NodeId, kind: Kind) -> Duration {
         let now = self.0.rt.now();
         self.with_node(node, |node| {
-            let own = node.estimates.get(&kind).map_or(Duration::ZERO, |estimate| {
-                let stall = if estimate.waiting > 0 { now - estimate.stalled_since } else { Duration::ZERO };
-                estimate.decayed(now).max(stall)
-            });
+            let own =
+                node.estimates.get(&kind).map_or(Duration::ZERO, |it| it.decayed(now).max(it.stall(now)));
             // Calls differ in length, so a short silence says nothing about other kinds.
             let silence = node.silence(now).unwrap_or_default();
             if silence > FAILURE_COST { own.max(silence) } else { own }
@@ -242,6 +338,10 @@ impl Latencies {
 }
 
 impl TimedCall {
+    fn is_slow(&self, now: Instant) -> bool {
+        now - self.began >= SLOW || matches!(self.ending, Ending::Failed)
+    }
+
     pub fn end(mut self, answered: bool) {
         self.ending = if answered { Ending::Answered } else { Ending::Failed };
     }
@@ -253,6 +353,9 @@ impl Drop for TimedCall {
         let now = inner.rt.now();
         if matches!(self.ending, Ending::Answered) {
             inner.slow_calls.note(self.node, self.kind, self.began, now);
+        }
+        if self.is_slow(now) {
+            self.latencies.take_census(self, now);
         }
         self.latencies.with_node(self.node, |node| node.end_call(self, now));
     }

@@ -13,9 +13,11 @@
 //!
 //! `slack` and `hot_spots` turn congestion into longer timeouts and pauses, and nothing outside this crate adds
 //! slack by itself, except the membership, which runs before there are `Peers`. `liveness` waits for silence.
+//! `forgetting` clears the estimates when trouble that most nodes shared has ended.
 
 mod backlog;
 mod congestion;
+mod forgetting;
 mod heat;
 mod hedging;
 mod hot_spots;
@@ -87,6 +89,15 @@ impl Timing {
     /// Only for calls that wait for no drive and no third node.
     pub fn note_round_trip(&self, node: NodeId, asked_at: Instant, now: Instant) {
         self.congestion.note_answer(node, asked_at, now);
+        self.doubt((now - asked_at).saturating_sub(congestion::ROUND_TRIP_USUAL));
+    }
+
+    /// Gives the slack back, and has it checked if there is any.
+    fn doubt(&self, slack: Duration) -> Duration {
+        if !slack.is_zero() {
+            self.latencies.trouble().slack_is_in_doubt.notify();
+        }
+        slack
     }
 
     /// For each call with guests' data that is answered.
@@ -105,12 +116,17 @@ impl Peers {
         self.0.timing.latencies.expected(node, kind)
     }
 
+    /// The same, going only by calls that have ended.
+    pub fn usual(&self, node: NodeId, kind: Kind) -> Duration {
+        self.0.timing.latencies.usual(node, kind)
+    }
+
     /// The longest that guests' data has lately waited on this lane to `node`. Zero if its queue has been short.
     pub fn backlog(&self, node: NodeId, lane: Lane) -> Duration {
         self.0.timing.backlogs.longest_wait((node, lane), self.rt().now())
     }
 
-    /// The [`backlog`](Self::backlog), unless a later call has found the queue short.
+    /// The [`backlog`](Self::backlog), unless the queue has emptied since.
     pub fn standing_backlog(&self, node: NodeId, lane: Lane) -> Duration {
         self.0.timing.backlogs.standing_wait((node, lane), self.rt().now())
     }

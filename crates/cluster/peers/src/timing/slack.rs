@@ -15,6 +15,8 @@ use crate::{CallError, Peers};
 
 /// That of round trips of 50 ms.
 const CONGESTED_SLACK: Duration = Duration::from_millis(240);
+/// How often a pause looks whether there is still any slack.
+const LOOK_INTERVAL_MIN: Duration = Duration::from_millis(100);
 
 #[derive(Clone, Copy)]
 pub(crate) enum Limit {
@@ -50,15 +52,26 @@ impl Peers {
         usual + self.slack()
     }
 
-    /// A [`pause`](Self::pause) with only this share of the slack, for a failure that may be no sign of overload.
-    pub fn partial_pause(&self, usual: Duration, share: f32) -> Duration {
-        let slack = self.slack();
-        usual + slack - slack.mul_f32(1.0 - share)
-    }
-
     /// Waits for about one [`pause`](Self::pause).
     pub fn back_off(&self, usual: Duration) -> Local<'static, ()> {
-        self.rt().sleep(self.rt().jitter(self.pause(usual)))
+        self.back_off_partly(usual, 1.0)
+    }
+
+    /// The same with only this share of the slack, for a failure that may be no sign of overload.
+    pub fn back_off_partly(&self, usual: Duration, share: f32) -> Local<'static, ()> {
+        let (this, began, slack) = (self.clone(), self.rt().now(), self.slack());
+        let end = began + self.rt().jitter(usual + slack - slack.mul_f32(1.0 - share));
+        if slack.is_zero() {
+            return self.rt().sleep_until(end);
+        }
+        Box::pin(async move {
+            let rt = this.rt();
+            rt.sleep_until(end.min(began + usual)).await;
+            // The slack may be an outage's, which goes within moments.
+            while rt.now() < end && !this.slack().is_zero() {
+                rt.sleep_until(end.min(rt.now() + LOOK_INTERVAL_MIN.max((rt.now() - began) / 2))).await;
+            }
+        })
     }
 
     /// Puts off background work for a while, if the cluster is congested.
@@ -92,7 +105,7 @@ impl Peers {
     }
 
     pub(crate) fn slack(&self) -> Duration {
-        self.0.timing.congestion.slack(self.rt().now())
+        self.0.timing.doubt(self.0.timing.congestion.slack(self.rt().now()))
     }
 
     /// The slack before a node is given up. Heartbeats go on however busy a node is, so one that they have had
@@ -106,7 +119,7 @@ impl Peers {
     }
 
     fn timeout_slack(&self) -> Duration {
-        self.0.timing.congestion.timeout_slack(self.rt().now())
+        self.0.timing.doubt(self.0.timing.congestion.timeout_slack(self.rt().now()))
     }
 
     pub(super) fn lasting_slack(&self) -> Duration {

@@ -67,6 +67,10 @@ impl Typical {
         self.0.get()
     }
 
+    pub fn forget(&self) {
+        self.0.take();
+    }
+
     pub fn record(&self, sample: Duration) {
         let old = self.get().unwrap_or(sample);
         let sample = sample.min(4 * old + Duration::from_millis(1));
@@ -90,12 +94,22 @@ pub(super) struct State {
     round_trip: Typical,
 }
 
+impl State {
+    pub fn forget(&self) {
+        self.write_time.forget();
+        self.round_trip.forget();
+        self.suspects.borrow_mut().values_mut().for_each(|suspect| suspect.is_excused = true);
+    }
+}
+
 #[derive(Default)]
 struct Suspect {
     /// From the first to the last of the probes that have failed since one was prompt.
     late_for: Duration,
     /// Some write-back has gone round it, so recovery has work for it in any case.
     is_bypassed: bool,
+    /// Most holders were late with it, so it needs no probation if its next probe is prompt.
+    is_excused: bool,
 }
 
 /// Those that one node has been sent.
@@ -282,7 +296,9 @@ impl Stores {
             let answer = self.probe(node).await;
             let is_prompt = answer == Some(true);
             let now = self.now();
-            if is_prompt && now >= probation_end {
+            let is_excused =
+                std::mem::take(&mut self.state().suspects.borrow_mut().entry(node).or_default().is_excused);
+            if is_prompt && (is_excused || now >= probation_end) {
                 break;
             }
             if !is_prompt {

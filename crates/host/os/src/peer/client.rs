@@ -3,6 +3,7 @@
 use std::cell::RefCell;
 use std::future::poll_fn;
 use std::io::{self, ErrorKind};
+use std::net::SocketAddr;
 use std::rc::Rc;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
@@ -10,7 +11,8 @@ use std::task::{Context, Poll};
 use std::time::Duration;
 
 use bytes::Bytes;
-use futures::FutureExt;
+use futures::stream::FuturesUnordered;
+use futures::{FutureExt, StreamExt};
 use kelpie_env::{Address, Lane, Local, Message, NetError, Posted, ReturnAddress, Rt, yield_now};
 use rustc_hash::FxHashMap;
 use tokio::net::TcpStream;
@@ -26,6 +28,7 @@ use crate::{Keyring, RESOLVER};
 
 /// Long enough for the kernel to repeat its SYN once, and too short for its back-off to build up.
 const CONNECT_TIME_MAX: Duration = Duration::from_millis(1900);
+const SYN_INTERVAL: Duration = Duration::from_millis(250);
 /// How long calls fail at once after a failure to connect.
 const BACK_OFF: Duration = Duration::from_millis(100);
 /// For a connection that was made for a probe, or is no longer deserved. Others last.
@@ -197,11 +200,23 @@ pub fn refuse(error: NetError) -> Local<'static, Result<Bytes, NetError>> {
     Box::pin(yield_now().map(move |()| Err(error)))
 }
 
+/// The outcome of the first try that has one. The kernel repeats a SYN only after a second, for which guests would
+/// wait after their network had come back. So further tries begin meanwhile.
+async fn connect_eagerly(address: SocketAddr) -> io::Result<TcpStream> {
+    let mut tries = FuturesUnordered::new();
+    loop {
+        tries.push(TcpStream::connect(address));
+        if let Ok(outcome) = timeout(SYN_INTERVAL, tries.select_next_some()).await {
+            return outcome;
+        }
+    }
+}
+
 /// Tries each of a name's addresses in turn.
 async fn dial(to: &Address) -> io::Result<TcpStream> {
     let mut failure = ErrorKind::NotFound.into();
     for address in RESOLVER.resolve(&to.0).await {
-        match timeout(CONNECT_TIME_MAX, TcpStream::connect(address))
+        match timeout(CONNECT_TIME_MAX, connect_eagerly(address))
             .await
             .unwrap_or_else(|late| Err(late.into()))
         {

@@ -53,6 +53,7 @@ mod misaligned;
 mod mistaken_histories;
 mod newcomers;
 mod old_sets;
+mod outages;
 mod overload;
 mod partial_cuts;
 mod patches;

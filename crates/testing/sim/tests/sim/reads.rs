@@ -215,9 +215,8 @@ fn reads_go_round_a_hung_drive_at_once_though_all_holders_have_lately_stalled() 
     expect_reads_to_go_round_a_drive_after_a_stall(3 * SLOTS);
 }
 
-// Known issue: bug 2662.
+/// Bug 2662.
 #[test]
-#[should_panic(expected = "for a hung drive")]
 fn the_first_reads_after_a_stall_go_round_a_hung_drive_at_once() {
     expect_reads_to_go_round_a_drive_after_a_stall(0);
 }
