@@ -103,3 +103,12 @@ Each of the six then passed 20 runs.
 `throughput_grows_with_drives` can fail only when the code changes. Four runs gave the same figures: 19 and 100 MB/s written, and 39 and 210 read, where it needs four times.
 
 `damage::status_warns_of_a_file_system_that_other_files_have_nearly_filled` once ended with "a node crashed". It cleaned up by unmounting a running node's folder, and the node rightly halted in time. It now kills the node first.
+
+## Reads that were offered to a device that had stopped
+
+`halted::every_page_that_a_relay_writes_…` failed once in CI, after 183 s, and its message wasn't kept. 150 runs at a load of 60 passed. With its processes stopped at random for up to 1.2 s, 4 of 128 gave up waiting for one whole batch of reads.
+
+The test waited for each batch while QEMU was free to end the migration. A relay that is slow dirties no page, so QEMU finds nothing left to send, and stops the device with the batch still in its ring. Those reads are then the destination's, whose guest never runs. That is by reading: the old test didn't show the migration's state.
+
+A relay that missed a kick would look the same, and would hang a guest. So the test doesn't simply stop waiting once the migration has ended, which would hide that. The stream now goes through the test, which keeps 4 MiB dirty and passes on 2 at a time, so the device can't stop while it waits.
+Every batch must still be answered, and QEMU must now read the log eight times, where it used to be allowed to finish sooner. With the same stops, all of 240 runs passed.

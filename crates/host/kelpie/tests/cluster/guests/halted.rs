@@ -28,6 +28,9 @@ const HEADERS: usize = USED + PAGE;
 const STATUSES: usize = HEADERS + PAGE;
 const BUFFERS: usize = 32 * MIB;
 const BUFFERS_PER_REQUEST: usize = 256 << 10;
+/// The test keeps these pages dirty, so that the migration can't end, and stop the device, while it waits for reads.
+const BALLAST: usize = 8 * MIB;
+const BALLAST_SIZE: usize = 4 * MIB;
 const STAMP_PAGES: std::ops::Range<usize> = 0xb4..0xb8;
 
 struct Driver {
@@ -89,6 +92,11 @@ impl Driver {
         self.ask(format!("outw {} 0", PORT + 16));
     }
 
+    fn dirty_ballast(&mut self) {
+        let byte = self.rng.u8(1..);
+        self.ask(format!("memset {BALLAST} {BALLAST_SIZE} {byte}"));
+    }
+
     fn await_answers(&mut self) {
         let offered = format!("{:#018x}", self.offered);
         until("the reads", || self.ask(format!("readw {}", USED + 2)), |used| *used == offered);
@@ -133,18 +141,15 @@ fn every_page_that_a_relay_writes_during_a_migration_arrives_and_so_does_its_sta
         let pause = json!({"capability": "pause-before-switchover", "state": true});
         source.command("migrate-set-capabilities", json!({"capabilities": [pause]}));
         driver.offer_reads();
-        source.begin_migration(&destination);
-        source.command("migrate-set-parameters", json!({"max-bandwidth": 16 << 20}));
+        driver.dirty_ballast();
+        source.begin_held_migration(&destination);
         let progress = || source.command("query-migrate", json!({}));
-        let is_due = |state: &serde_json::Value| {
-            state["status"] != "active" || state["ram"]["dirty-sync-count"].as_u64() > Some(8)
-        };
-        let read_on = || {
+        while progress()["ram"]["dirty-sync-count"].as_u64().unwrap() <= 8 {
             driver.await_answers();
+            driver.dirty_ballast();
             driver.offer_reads();
-            progress()
-        };
-        until("the log to be read several times", read_on, is_due);
+            source.pass_on(BALLAST_SIZE / 2);
+        }
         source.hurry(GIVE_UP);
         until("the switchover", progress, |state| state["status"] == "pre-switchover");
         source.command("migrate-continue", json!({"state": "pre-switchover"}));

@@ -207,19 +207,29 @@ impl Vm {
     }
 
     /// Begins a migration, and holds it near the end of its first pass, so that this lasts as a large VM's does.
-    ///
-    /// It goes through the test. A limit on its speed could come too late, and let an idle guest leave unasked.
     #[track_caller]
     pub fn send_most_memory(&self, destination: &Self) {
+        self.begin_held_migration(destination);
+        while self.command("query-migrate", json!({}))["ram"]["remaining"].as_u64().unwrap() >= 48 << 20 {
+            self.pass_on(1 << 20);
+        }
+    }
+
+    /// Begins a migration that goes through the test, and moves only by `pass_on` and `hurry`.
+    ///
+    /// A limit on its speed could come too late, and let an idle guest leave unasked.
+    #[track_caller]
+    pub fn begin_held_migration(&self, destination: &Self) {
         let path = self.folder.path().join("held");
         let listener = UnixListener::bind(&path).unwrap();
         self.begin_sending(json!({"uri": format!("unix:{}", path.display())}));
-        let from = listener.accept().unwrap().0;
-        let mut to = destination.connect_for_migration();
+        self.held_stream.set(Some([listener.accept().unwrap().0, destination.connect_for_migration()]));
         self.command("migrate-set-parameters", json!({"max-bandwidth": 128 << 20}));
-        while self.command("query-migrate", json!({}))["ram"]["remaining"].as_u64().unwrap() >= 48 << 20 {
-            std::io::copy(&mut (&from).take(1 << 20), &mut to).unwrap();
-        }
+    }
+
+    pub fn pass_on(&self, bytes: usize) {
+        let [from, mut to] = self.held_stream.take().expect("a migration is held");
+        std::io::copy(&mut (&from).take(bytes as u64), &mut to).unwrap();
         self.held_stream.set(Some([from, to]));
     }
 
