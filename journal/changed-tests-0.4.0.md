@@ -132,6 +132,8 @@ The author of the fixes wrote this table.
 | That of [bug 2405](bugs/2405-partly-cut-off-gateway-keeps-its-disk.md), now `sickness::a_disk_is_taken_from_a_node_that_receives_no_data` | The same world and limit, with four more seeds, and each also by a forced attach. |
 ## From `808a89dd` on: failures, gateway-only nodes, and what a host sells
 
+## A halted guest, and a drain
+
 | Change | Why it is as strict |
 |---|---|
 | `halted::every_page_that_a_relay_writes_…` | It waited for reads on a device that QEMU could have stopped. [Now QEMU can't](flaky-tests.md#reads-that-were-offered-to-a-device-that-had-stopped), and the comparison of pages is unchanged |

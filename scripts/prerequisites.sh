@@ -13,7 +13,7 @@ TEST_PACKAGES=(
     libvirt-clients                                     # virsh
     curl openssl                                        # the API, as others call it
     bzip2 xz-utils zstd                                 # images to import, and released folders
-    python3-venv shellcheck                             # the linters of Python and shell
+    python3-venv shellcheck                             # the driver for Cinder, and linters
     libjson-perl libperl-critic-perl                    # the plugin for Proxmox, and its linter
     systemd                                             # the package's units, and relays on sockets
     chromium nodejs                                     # the dashboard

@@ -12,6 +12,7 @@ mod bench;
 mod bounds;
 mod btrfs;
 mod checking;
+mod cinder;
 mod clients;
 mod csi;
 mod damage;

@@ -1,0 +1,1 @@
+"""Kelpie's volume driver for OpenStack Cinder. Only `driver` needs Cinder."""
