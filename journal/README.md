@@ -114,6 +114,7 @@ Each has the problem, the options and their figures, what was chosen, and what w
 | [drivers-api](drivers-api.md) | clones of a disk, labels on snapshots, snapshots that outlive their disk, and following a VM |
 | [snapshot-groups](snapshot-groups.md) | one instant for several disks: cuts, pauses, and a decision in the catalog |
 | [cinder-driver](cinder-driver.md) | volumes that go by a label, devices after a reboot, and Tempest's results |
+| [trash](trash.md) | protection, names in the trash, and counting time without trusting a clock |
 | [proxmox](proxmox.md) | when the plugin may take a disk, and a run of Proxmox's own programs |
 | [code-layout](code-layout.md) | crates grouped by layer; splitting the gateway's session |
 | [smaller-choices](smaller-choices.md) | formats, stalled drives, flattening, limits and scrubbing |

@@ -68,6 +68,8 @@ pub enum Rule {
     KeepTicketsAcrossRename,
     /// A group's snapshots are taken with no pause, whatever has been written since their cuts.
     IgnoreCuts,
+    /// The trash's time is counted by the fastest clock.
+    TrustFastestClock,
     /// Recovery runs flat out, on the same lane as guests.
     UnpacedRecovery,
     /// Heartbeats queue behind data.

@@ -29,6 +29,8 @@ pub enum Feature {
     Provisioning,
     /// Snapshots of several disks at one instant: their pending form, and the catalog's decisions on them.
     SnapshotGroups,
+    /// Protected disks, and the trash.
+    WayBack,
     /// Disks whose ids say that they are striped, and the catalog's record that hands such an id out.
     StripedDisks,
     /// Every keeper that may have been restored asks a writer's other keepers before it gives up a log.
@@ -45,6 +47,7 @@ impl Feature {
         match self {
             Self::RuleOfATenth => 12,
             Self::SnapshotGroups => 12,
+            Self::WayBack => 12,
             Self::BlockRuns => 12,
             Self::StampedSegments => 12,
             Self::Provisioning => 12,

@@ -88,6 +88,22 @@ pub enum DiskCommand {
     },
     /// Frees the name. Any snapshots stay, with the disk's id and labels, under a name that begins `NAME.deleted-`.
     DeleteKeepingSnapshots,
+    /// While it is on, the disk and its snapshots can't be deleted or rolled back.
+    Protect {
+        on: bool,
+    },
+    /// For a program that took the snapshot for its own work, as a backup does. Protection doesn't stop it.
+    DeleteOwnSnapshot {
+        snapshot: String,
+    },
+    /// Frees the name, and keeps the disk for at least so long under one that begins `NAME.deleted-`.
+    Trash {
+        seconds: u32,
+        #[serde(default)]
+        snapshots: crate::TrashedSnapshots,
+    },
+    /// Takes the disk out of the trash, under the name that it has there. Rename it first.
+    Undelete,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
@@ -309,7 +325,7 @@ pub enum Refusal {
     #[error("the cluster has {limit} tokens, counting expired ones, which is the limit; revoke some")]
     TooManyTokens { limit: u64 },
     #[error(
-        "{label:?} is not a valid label: use KEY=VALUE, each of up to 128 letters, digits and . _ - / : @, and not the key kelpie/deleted"
+        "{label:?} is not a valid label: use KEY=VALUE, each of up to 128 letters, digits and . _ - / : @, and no key that begins kelpie/deleted"
     )]
     BadLabel { label: String },
     #[error(
@@ -346,6 +362,12 @@ pub enum Refusal {
         "no snapshot was taken, since a disk's node was too slow or failed while the others' guests waited; repeat the command"
     )]
     Interrupted,
+    #[error("the disk is protected, and so are its snapshots; `kelpie disk protect NAME off` ends that")]
+    Protected,
+    #[error("the disk is in the trash; `kelpie disk undelete` brings it back")]
+    InTrash,
+    #[error("no such disk is in the trash; `kelpie disk list --trash` shows them all")]
+    NotInTrash,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema, thiserror::Error)]

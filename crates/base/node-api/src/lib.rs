@@ -23,6 +23,7 @@ mod reservation;
 mod shares;
 mod space;
 mod stakes;
+mod trash;
 mod url;
 mod volume;
 
@@ -55,6 +56,10 @@ pub use reservation::{
 pub use shares::{Share, Shares, Tenant};
 pub use space::Space;
 pub use stakes::{DiskRef, Stakes};
+pub use trash::{
+    DELETED_AT_LABEL, DELETED_NAME_LABEL, SECONDS_LEFT_LABEL, TRASH_SELECTOR, Trash, TrashedSnapshots,
+    name_before_trash,
+};
 pub use url::{DiskUrl, UrlTemplate, is_url, parse_url_export};
 pub use volume::{
     BLOCK_SIZE, Exports, Extent, IoError, PATIENCE, REQUEST_SIZE_MAX, Relay, SECTOR_SIZE, Volume, VolumeInfo,

@@ -12,14 +12,15 @@ pub const LABEL_BYTES_MAX: usize = 1024;
 pub const LABELS_MAX: usize = 32;
 const LABEL_PART_LENGTH_MAX: usize = 128;
 
-/// A listing gives this label to what is left of a disk that was deleted without its snapshots. Nobody can set it.
+/// A listing gives this label to a disk in the trash, and to what is left of one that was deleted without its
+/// snapshots. Nobody can set a key that begins with it.
 pub const DELETED_LABEL: &str = "kelpie/deleted";
 pub const SNAPSHOTS_PER_PAGE_MAX: u32 = 1000;
 
 pub type Labels = BTreeMap<String, String>;
 
 impl DiskSummary {
-    /// Whether only its snapshots are left.
+    /// Whether it is in the trash, or only its snapshots are left.
     pub fn is_deleted(&self) -> bool {
         self.labels.contains_key(DELETED_LABEL)
     }
@@ -192,7 +193,7 @@ impl SnapshotFilter {
 
 /// For the labels that a caller gives to something.
 pub fn check_new_labels(labels: &Labels) -> Result<(), Refusal> {
-    match labels.get(DELETED_LABEL) {
+    match labels.keys().find(|key| key.starts_with(DELETED_LABEL)) {
         Some(_) => Err(Refusal::BadLabel { label: DELETED_LABEL.into() }),
         None => check_labels(labels.iter().map(|(key, value)| (&**key, &**value))),
     }

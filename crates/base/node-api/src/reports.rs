@@ -70,9 +70,11 @@ pub struct DiskDetails {
     pub version: Option<String>,
     /// Set if it is another cluster's mirror.
     pub mirror: Option<crate::MirrorInfo>,
-    /// Only its snapshots are left.
+    /// It is in the trash, or only its snapshots are left. Its labels say which.
     #[serde(default)]
     pub deleted: bool,
+    #[serde(default)]
+    pub protected: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
@@ -342,6 +344,11 @@ pub struct NodeMetrics {
     pub groups_made: u64,
     #[serde(default)]
     pub groups_interrupted: u64,
+    /// In the shards of the catalog that this node owns: the disks in the trash, and those of them whose time is up.
+    #[serde(default)]
+    pub trashed_disks: u64,
+    #[serde(default)]
+    pub overdue_disks: u64,
     /// Times that a holder was late with a staged write, and a stand-in was asked.
     pub hedged_stagings: u64,
     /// Writes that waited for write-back to make room in memory.

@@ -20,6 +20,9 @@ pub struct Space {
     pub disk_bytes: u64,
     /// What only snapshots keep.
     pub snapshot_bytes: u64,
+    /// The part of those two that is in the trash.
+    #[serde(default)]
+    pub trash_bytes: u64,
     pub raw_used_bytes: u64,
     pub raw_free_bytes: u64,
     pub disks: u64,
@@ -46,6 +49,7 @@ impl Space {
         let after_each_loss = std::iter::from_fn(|| sizes.remove_largest_host().map(|_| sizes.usable()));
         let free_bytes = free.usable();
         let total = |figure: fn(DiskUsage) -> u64| disks.iter().filter_map(|it| it.usage).map(figure).sum();
+        let trashed = disks.iter().filter(|it| it.is_in_trash()).filter_map(|it| it.usage);
         Self {
             usable_bytes: used_bytes + free_bytes,
             used_bytes,
@@ -53,6 +57,7 @@ impl Space {
             provisioned_bytes: disks.iter().map(|disk| disk.size).sum(),
             disk_bytes: total(|usage| usage.own_bytes),
             snapshot_bytes: total(|usage| usage.snapshot_bytes),
+            trash_bytes: trashed.map(|usage| usage.own_bytes + usage.snapshot_bytes).sum(),
             raw_used_bytes,
             raw_free_bytes: free.hosts().sum(),
             disks: disks.len() as u64,

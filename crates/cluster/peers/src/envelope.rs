@@ -98,6 +98,7 @@ pub enum Kind {
     ListLoads = 171,
     ListEvents = 172,
     ListTraffic = 173,
+    ReadClock = 217,
     IsLeaving = 198,
     HasGrown = 199,
     ChangeSocketsByTicket = 203,

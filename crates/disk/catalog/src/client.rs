@@ -129,6 +129,30 @@ impl Catalog {
         }
     }
 
+    /// No change to a disk's protection is answered before the catalog has it. It needs format 12.
+    pub async fn is_protected(&self, disk: DiskId, deadline: Instant) -> Result<bool, Unanswered> {
+        match self.ask(shard_of_disk(disk), Query::IsProtected(disk), deadline).await? {
+            Answer::IsProtected(is_protected) => Ok(is_protected),
+            _ => Err(MISMATCH),
+        }
+    }
+
+    /// Does a [`Chore::TimeTrash`](crate::Chore::TimeTrash), and gives the `after` of the next.
+    pub async fn time_trash(
+        &self,
+        shard: LogId,
+        after: u64,
+        passed: Duration,
+        deadline: Instant,
+    ) -> Result<u64, Unanswered> {
+        let change =
+            Change::TimeTrash { after, id: self.peers.rt().random(), millis: passed.as_millis() as u64 };
+        match self.ask(shard, Query::Change(change), deadline).await? {
+            Answer::LastStretch(id) => Ok(id),
+            _ => Err(MISMATCH),
+        }
+    }
+
     /// The disks that were cloned from this one, deleted ones included while their own clones need them.
     pub async fn clones(&self, disk: DiskId, deadline: Instant) -> Result<Vec<DiskSummary>, Unanswered> {
         let shards = (0..SHARDS).map(async |shard| {

@@ -81,6 +81,7 @@ pub(crate) enum Query {
     CustomersChange(Change, String),
     /// The disks that may have a snapshot with all these labels, of all or only of one.
     MayHaveSnapshots(Vec<Term>, Option<DiskId>),
+    IsProtected(DiskId),
 }
 
 impl Query {
@@ -229,6 +230,12 @@ pub(crate) enum Change {
     ForgetGroup {
         attempt: u64,
     },
+    /// At least so long has passed since the stretch with the id `after` was counted.
+    TimeTrash {
+        after: u64,
+        id: u64,
+        millis: u64,
+    },
 }
 
 impl Change {
@@ -262,6 +269,7 @@ impl Change {
             | Self::Branched { .. }
             | Self::Group(GroupChange::CallOff(_))
             | Self::ForgetGroup { .. }
+            | Self::TimeTrash { .. }
             | Self::Naming(Unlink { .. } | Unlinked { .. } | Disown(_)) => Claim::Free,
         }
     }
@@ -338,6 +346,8 @@ pub(crate) enum Answer {
     Renamed(Vec<(String, Link)>),
     Names(Vec<(String, DiskId)>),
     Group(GroupFate),
+    IsProtected(bool),
+    LastStretch(u64),
 }
 
 /// What a name stands for.

@@ -288,6 +288,14 @@ impl Catalog {
         owned.iter().filter(|(_, owned)| !owned.writer.is_deposed()).map(|(&shard, _)| shard).collect()
     }
 
+    /// In those shards: how many disks are in the trash, and how many of them should have gone.
+    pub fn count_trashed(&self) -> (u64, u64) {
+        let owned = self.owned.borrow();
+        let counts =
+            owned.values().filter(|it| !it.writer.is_deposed()).map(|it| it.shard.borrow().count_trashed());
+        counts.fold((0, 0), |sum, (all, due)| (sum.0 + all, sum.1 + due))
+    }
+
     /// The work waiting in the shards that this node owns. A hold may be lifted only on a committed burial.
     /// A reservation is listed regardless, or each slow commit would make it seem new, and it would never lapse.
     pub async fn chores(&self) -> Vec<Chore> {

@@ -51,6 +51,12 @@ pub(crate) enum Command {
         action: Action,
         step: GroupStep,
     },
+    /// Even if the disk is protected.
+    DeleteOwnSnapshot {
+        ticket: u64,
+        seen: u64,
+        name: String,
+    },
 }
 
 /// What each disk of a group of snapshots is asked, in this order.
@@ -115,6 +121,7 @@ impl Call for Request {
             Command::Act { action, .. } => {
                 action.is_well_formed() && !action.is_of_format_9() && !is_of_group(action)
             }
+            Command::DeleteOwnSnapshot { name, .. } => kelpie_node_api::check_name(name).is_ok(),
             Command::Group { action, .. } => action.is_well_formed() && is_of_group(action),
             _ => true,
         }

@@ -128,7 +128,8 @@ impl Disk {
         let (gateway, state) = (&self.gateway, session.state());
         let has_trouble = self.lacks_space() || state.withholds_writes() || state.tail().is_shed();
         let is_migrating = state.head().reservation.as_ref().is_some_and(|held| held.parts.len() > 1);
-        let is_ending = gateway.stopping.get() || gateway.are_limits_lifted.get() || state.head().deleted;
+        let is_ending =
+            gateway.stopping.get() || gateway.are_limits_lifted.get() || state.head().is_deleted();
         let is_throttled = self.attachment().is_some_and(|it| it.meter.is_holding_back());
         !(has_trouble || is_migrating || is_ending || is_throttled)
             && state.tail().steps().len() <= RECORDS_MAX

@@ -74,7 +74,7 @@ impl Url {
             Target::Disk { rolled_back } => {
                 let is_replaced =
                     self.is_used.load(Relaxed) && meta.last_url != Some(self.id) && !broken(Rule::ReviveUrls);
-                let is_good = !meta.deleted && meta.rolled_back == *rolled_back && !is_replaced;
+                let is_good = !meta.is_deleted() && meta.urls_ended() == *rolled_back && !is_replaced;
                 is_good.then_some(VolumeInfo { size: meta.size, read_only: false })
             }
             Target::Snapshot { name, id } => meta

@@ -48,7 +48,7 @@ impl Meta {
         let is_in_the_way = |pending: &Snapshot| match action {
             Action::DeleteSnapshot { name } | Action::Rollback { name } => *pending.name == **name,
             // A rename ends the commands on the old name, and this one's ticket has been used.
-            Action::Renaming | Action::Mirror(_) => true,
+            Action::Renaming | Action::Trash(_) | Action::Mirror(_) => true,
             _ => action.deletes_disk() || action.new_snapshot_name() == Some(&pending.name),
         };
         let is_others =

@@ -29,6 +29,7 @@ impl Action {
             Self::GroupSnapshot { name, labels, .. } => {
                 check_name(name).and(check_new_labels(labels)).is_ok()
             }
+            Self::Trash(trash) => check_name(&trash.name).is_ok(),
             Self::Reservation(change) => change.is_well_formed(),
             Self::Mirror(change) => change.check_fields().is_ok(),
             Self::Refused { intent } => intent.len() <= INTENT_SIZE_MAX,
@@ -51,11 +52,13 @@ impl Meta {
             _ if self.awaits_group(action) => false,
             Action::Resize { size } => *size >= self.size,
             _ if let Some(name) = action.new_snapshot_name() => {
-                !self.deleted && self.snapshot(name).is_none()
+                !self.is_deleted() && self.snapshot(name).is_none()
             }
             &Action::EndGroup { attempt, .. } => self.is_pending(attempt),
-            Action::HoldPresent { .. } => !self.deleted,
-            Action::Rollback { name } => !self.deleted && self.snapshot(name).is_some(),
+            Action::Protect { .. } | Action::Trash(_) => !self.is_deleted() && self.trash().is_none(),
+            Action::Undelete => self.trash().is_some(),
+            Action::HoldPresent { .. } => !self.is_deleted(),
+            Action::Rollback { name } => !self.is_deleted() && self.snapshot(name).is_some(),
             // The writer of a stopped disk logs it without knowing the state.
             Action::Reservation(ReservationChange::Detach { force: true, .. }) => true,
             Action::Reservation(change) => change.vet(self.reservation.as_ref()) == Ok(Verdict::Append),

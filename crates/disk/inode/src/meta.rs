@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::reservation::format_9::{self, OldDevices};
 use crate::{
-    Action, Ancestry, Branches, Guests, Inode, Leap, LostHolds, Mirror, Op, Pending, Reservation,
+    Action, Ancestry, Branches, Guests, Inode, Leap, Lifecycle, LostHolds, Mirror, Op, Pending, Reservation,
     ReservationChange, Snapshot, SnapshotList, Visibility,
 };
 
@@ -49,8 +49,7 @@ pub struct Meta {
     /// So only a forced `attach` makes another.
     pub has_unconfirmed_loss: bool,
     pub recent: Recent,
-    /// Its live inode has ended. Snapshots may be left: see [`Self::is_gone`].
-    pub deleted: bool,
+    pub lifecycle: Lifecycle,
     /// It has had objects of its own.
     pub written: bool,
     /// The latest change that the catalog may not know of.
@@ -150,7 +149,7 @@ impl Meta {
             old_devices: OldDevices::default(),
             has_unconfirmed_loss: false,
             recent: Recent::default(),
-            deleted: false,
+            lifecycle: Lifecycle::Live,
             written: false,
             unlisted: None,
             listing_changed: Position::ZERO,
@@ -217,21 +216,22 @@ impl Meta {
 
     /// Nothing is left of it that has a name. That never changes, though clones may need its snapshots.
     pub fn is_gone(&self) -> bool {
-        self.deleted && self.visible_snapshots().next().is_none()
+        self.is_deleted() && self.visible_snapshots().next().is_none()
     }
 
     /// Why it can't be opened or changed, if it has been deleted.
     pub fn check_is_live(&self) -> Result<(), Refusal> {
-        match self.deleted {
+        match self.is_deleted() {
             true if self.is_gone() => Err(Refusal::NoSuchDisk),
             true => Err(Refusal::OnlySnapshotsLeft),
+            false if self.trash().is_some() => Err(Refusal::InTrash),
             false => Ok(()),
         }
     }
 
     /// Nothing is left of it that anybody needs.
     pub fn is_dead(&self) -> bool {
-        self.deleted && self.snapshots.is_empty() && !self.branches.is_held()
+        self.is_deleted() && self.snapshots.is_empty() && !self.branches.is_held()
     }
 
     /// The ticket of the command that deleted it, or the last snapshot that it kept, if that is remembered.
@@ -269,12 +269,13 @@ impl Meta {
             _ if self.awaits_group(action) => return Err(Refusal::Superseded),
             _ if self.is_gone() => return Err(Refusal::NoSuchDisk),
             // For those who give a VM's disk up, it has gone.
-            Action::Reservation(ReservationChange::Detach { .. }) | Action::Relay(_) if self.deleted => {
+            Action::Reservation(ReservationChange::Detach { .. }) | Action::Relay(_) if self.is_deleted() => {
                 return Err(Refusal::NoSuchDisk);
             }
-            _ if self.deleted && action.needs_live_inode() => return Err(Refusal::OnlySnapshotsLeft),
+            _ if self.is_deleted() && action.needs_live_inode() => return Err(Refusal::OnlySnapshotsLeft),
             _ if let Err(refusal) = self.vet_for_mirror(action) => return Err(refusal),
-            _ if action.ends_live_inode()
+            _ if let Err(refusal) = self.vet_for_trash(action) => return Err(refusal),
+            _ if action.needs_disk_unused()
                 && let Some(held) = &self.reservation =>
             {
                 return Err(held.refusal());
@@ -361,14 +362,19 @@ impl Meta {
             Op::ClearWritesLost => self.note_lost_writes(false),
             Op::Act { ticket, action } => {
                 let listing = |meta: &Self| {
-                    let snapshots = (meta.is_gone(), meta.snapshot_labels().count());
+                    let digest = (
+                        meta.is_gone(),
+                        meta.snapshot_labels().count(),
+                        meta.is_protected(),
+                        meta.trash().is_some(),
+                    );
                     (
                         meta.size,
                         meta.inherits,
                         meta.needs_parent(),
-                        meta.deleted,
+                        meta.is_deleted(),
                         meta.reserved_at(),
-                        snapshots,
+                        digest,
                     )
                 };
                 let before = listing(self);
@@ -425,13 +431,21 @@ impl Meta {
                 self.outdate_guests(position);
             }
             Action::Delete { .. } => {
-                (self.deleted, self.root, self.inherits, self.attached) = (true, None, false, None);
+                (self.lifecycle, self.root, self.inherits, self.attached) =
+                    (Lifecycle::Deleted, None, false, None);
                 self.hide_snapshots(|_| true);
             }
             Action::DeleteKeepingSnapshots => {
-                (self.deleted, self.root, self.inherits, self.attached) = (true, None, false, None);
+                (self.lifecycle, self.root, self.inherits, self.attached) =
+                    (Lifecycle::Deleted, None, false, None);
                 self.mirror = None;
             }
+            &Action::Protect { on } => self.mark(on),
+            Action::Trash(trash) => {
+                (self.lifecycle, self.attached) =
+                    (Lifecycle::InTrash { trash: trash.clone(), position }, None);
+            }
+            Action::Undelete => self.mark(false),
             &Action::Hold { snapshot, clone } => self.hold_snapshot(snapshot, clone),
             Action::Release { clone } => {
                 let of_snapshots = Rc::make_mut(&mut self.snapshots).iter_mut().map(|it| &mut it.holds);

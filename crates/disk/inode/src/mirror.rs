@@ -99,6 +99,8 @@ impl Meta {
             | Action::Reservation(_)
             | Action::LabelledSnapshot { .. }
             | Action::GroupSnapshot { .. }
+            | Action::Protect { on: true }
+            | Action::Trash(_)
             | Action::HoldPresent { .. } => Err(Refusal::IsMirror),
             _ => Ok(()),
         }

@@ -1,7 +1,7 @@
 //! The records of a disk's log.
 
 use bytes::Bytes;
-use kelpie_node_api::{Labels, Limits};
+use kelpie_node_api::{Labels, Limits, Trash};
 use kelpie_types::{BLOCK_SIZE, Branch, DiskId, Group, Life, NodeId, ObjectId, Origin, Position, Slot};
 use serde::{Deserialize, Serialize};
 
@@ -161,6 +161,12 @@ pub enum Action {
         attempt: u64,
         is_made: bool,
     },
+    Protect {
+        on: bool,
+    },
+    /// Nothing is freed, and the disk can't be opened. The catalog counts the time, and then has it deleted.
+    Trash(Box<Trash>),
+    Undelete,
 }
 
 /// One record, decoded.
@@ -279,6 +285,11 @@ impl Action {
         self.deletes_disk() || matches!(self, Self::Rollback { .. })
     }
 
+    /// Whether it is refused while the disk has a client or a reservation.
+    pub fn needs_disk_unused(&self) -> bool {
+        self.ends_live_inode() || matches!(self, Self::Trash(_))
+    }
+
     /// The record of this action's refusal. It stops the same command only, and not all with its subject,
     /// or a stranger who kept being refused an `attach` could keep the operator's `detach` from ever landing.
     pub fn refusal(&self) -> Self {
@@ -291,6 +302,7 @@ impl Action {
             Self::Reservation(ReservationChange::Detach { node, force }) => format!("detach {node} {force}"),
             Self::Mirror(MirrorChange::Promote) => "promote".into(),
             Self::Mirror(_) => "mirror".into(),
+            Self::Undelete => "undelete".into(),
             Self::Refused { intent } => intent.clone(),
             _ => self.subject().unwrap_or_default(),
         };
@@ -312,7 +324,11 @@ impl Action {
             Self::Rollback { .. } | Self::Mirror(_) => Some("rollback".into()),
             Self::SetLimits(_) => Some("limits".into()),
             Self::Resize { .. } => Some("size".into()),
-            Self::Delete { .. } | Self::DeleteKeepingSnapshots => Some(Self::DELETION.into()),
+            // So a delete that was meant for one stay in the trash can't strike after that.
+            Self::Delete { .. } | Self::DeleteKeepingSnapshots | Self::Trash(_) | Self::Undelete => {
+                Some(Self::DELETION.into())
+            }
+            Self::Protect { .. } => Some("protection".into()),
             Self::Reservation(_) | Self::ReservationV9(_) => Some("reservation".into()),
             Self::Refused { intent } => Some(format!("refused {intent}")),
             Self::Stopped | Self::Renaming => Some(kelpie_types::Recent::EVERY_SUBJECT.into()),

@@ -178,7 +178,14 @@ impl Control for Node {
     async fn metrics(&self) -> NodeMetrics {
         let groups = &self.parts.disks.groups;
         let (groups_made, groups_interrupted) = (groups.made.get(), groups.interrupted.get());
-        NodeMetrics { groups_made, groups_interrupted, ..self.parts.reporter.metrics().await }
+        let (trashed_disks, overdue_disks) = self.cx.catalog.count_trashed();
+        NodeMetrics {
+            groups_made,
+            groups_interrupted,
+            trashed_disks,
+            overdue_disks,
+            ..self.parts.reporter.metrics().await
+        }
     }
 }
 

@@ -45,7 +45,12 @@ pub trait Snapshots {
     }
 
     async fn delete_snapshot(&self, name: &str) -> Result {
-        match self.change(DiskCommand::DeleteSnapshot { snapshot: name.into() }).await {
+        let mut outcome = self.change(DiskCommand::DeleteSnapshot { snapshot: name.into() }).await;
+        // Only then, since 0.3.0 has no such command.
+        if outcome.as_ref().is_err_and(|error| error.is_refusal(&Refusal::Protected)) {
+            outcome = self.change(DiskCommand::DeleteOwnSnapshot { snapshot: name.into() }).await;
+        }
+        match outcome {
             Err(error) if error.is_refusal(&Refusal::NoSuchSnapshot) => Ok(()),
             outcome => outcome,
         }

@@ -3,7 +3,7 @@
 use kelpie_client::{Client, parts_owned_by};
 use kelpie_node_api::{
     DISK_SIZE_MAX, DiskCommand, DiskDetails, DiskFilter, Labels, Refusal, ReservationCommand, SECTOR_SIZE,
-    UsageMode, check_name, device_owner,
+    TrashedSnapshots, UsageMode, check_name, device_owner,
 };
 use tonic::Status;
 
@@ -21,6 +21,8 @@ const PAGE_TOKEN: &str = "after:";
 pub struct Controller {
     pub client: Client,
     pub prefix: Prefix,
+    /// How long a deleted volume's disk stays in the trash, if it goes there.
+    pub trash_seconds: Option<u32>,
 }
 
 /// Of sizes, in bytes.
@@ -169,7 +171,11 @@ impl Controller {
                 "this driver didn't make that disk; use `kelpie disk delete`",
             ));
         }
-        self.execute(&disk, DiskCommand::DeleteKeepingSnapshots).await.map(|()| Empty {})
+        let delete = match self.trash_seconds {
+            Some(seconds) => DiskCommand::Trash { seconds, snapshots: TrashedSnapshots::Keep },
+            None => DiskCommand::DeleteKeepingSnapshots,
+        };
+        self.execute(&disk, delete).await.map(|()| Empty {})
     }
 
     /// Reserves the disk just as the host's `map` will, so that a second host is refused at once.

@@ -68,8 +68,8 @@ fn capabilities(numbers: &[i32]) -> Capabilities {
 }
 
 impl Plugin {
-    pub fn controller(client: Client, prefix: Prefix) -> Self {
-        Self { half: Half::Controller(Controller { client, prefix }), busy: Mutex::default() }
+    pub fn controller(client: Client, prefix: Prefix, trash_seconds: Option<u32>) -> Self {
+        Self { half: Half::Controller(Controller { client, prefix, trash_seconds }), busy: Mutex::default() }
     }
 
     pub fn node(client: Client) -> Self {

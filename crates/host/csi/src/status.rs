@@ -13,7 +13,8 @@ pub fn from_client(error: ClientError) -> Status {
     let code = match &error {
         ClientError::Fault(Fault::Refused(refusal)) => match refusal {
             Refusal::NoSuchDisk | Refusal::NoSuchSnapshot | Refusal::NoSuchNode => Code::NotFound,
-            Refusal::NameTaken | Refusal::Superseded => Code::Aborted,
+            // A repeat finds that a volume in the trash has gone.
+            Refusal::NameTaken | Refusal::Superseded | Refusal::InTrash => Code::Aborted,
             Refusal::BadSize { .. } | Refusal::WouldShrink { .. } => Code::OutOfRange,
             Refusal::TooManyDisks { .. }
             | Refusal::TooManyClones { .. }

@@ -32,6 +32,9 @@ pub enum Command {
         /// What the names of its disks begin with
         #[arg(long, default_value = "k8s-")]
         prefix: Prefix,
+        /// Keep each deleted volume's disk in the trash for this long, such as 7d
+        #[arg(long, value_name = "TIME", value_parser = crate::manage::trash::term)]
+        trash: Option<u32>,
     },
     /// Map and mount volumes on this host; it needs root, a mapper's token, and this host's node as --api
     Node(Endpoint),
@@ -41,7 +44,7 @@ impl Command {
     pub async fn run(self, target: &Target) -> Result {
         let (client, stop) = (target.client().await?, stop_request()?);
         let (plugin, at) = match self {
-            Self::Controller { at, prefix } => (Plugin::controller(client, prefix), at),
+            Self::Controller { at, prefix, trash } => (Plugin::controller(client, prefix, trash), at),
             Self::Node(at) => (Plugin::node(client), at),
         };
         logging::start(LogFormat::Text)?;

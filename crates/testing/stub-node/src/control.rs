@@ -208,6 +208,7 @@ impl Control for Pretend {
                 version: None,
                 mirror: None,
                 deleted: false,
+                protected: false,
                 outage: Default::default(),
             }
         })

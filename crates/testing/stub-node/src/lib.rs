@@ -153,7 +153,12 @@ impl State {
             DiskCommand::Create { .. } | DiskCommand::Clone { .. } | DiskCommand::Provision { .. } => {
                 return Err(Refusal::NameTaken);
             }
-            DiskCommand::CreateLabelledSnapshot { .. } | DiskCommand::DeleteKeepingSnapshots => {
+            DiskCommand::CreateLabelledSnapshot { .. }
+            | DiskCommand::DeleteKeepingSnapshots
+            | DiskCommand::Protect { .. }
+            | DiskCommand::DeleteOwnSnapshot { .. }
+            | DiskCommand::Trash { .. }
+            | DiskCommand::Undelete => {
                 return Err(Refusal::NotReady { why: "only real nodes do that".into() });
             }
             DiskCommand::Delete { .. } | DiskCommand::ForceDelete { .. } if disk.clients > 0 => {

@@ -13,8 +13,10 @@ mod snapshots;
 mod stored;
 #[cfg(test)]
 mod tests;
+mod trash;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::time::Duration;
 
 pub(crate) use groups::GroupChange;
 pub use groups::GroupFate;
@@ -52,6 +54,10 @@ pub enum Chore {
     Unlink { name: String, link: Link },
     /// Tell these disks that their group of snapshots was made, then forget it. Its leader is the first.
     FinishGroup { attempt: u64, disks: Vec<DiskId> },
+    /// Measure the stretch of time that comes `after` that one. Nothing comes of it until it is as long as is `wanted`.
+    TimeTrash { shard: LogId, after: u64, wanted: Duration },
+    /// Delete the disk, if that is still its stay in the trash.
+    EmptyTrash { disk: DiskId, stay: u64 },
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
@@ -97,6 +103,7 @@ pub(crate) struct Shard {
 struct SinceFormat12 {
     digests: snapshots::Digests,
     groups: groups::MadeGroups,
+    trash_times: trash::TrashTimes,
 }
 
 impl Entry {
@@ -162,6 +169,9 @@ impl Shard {
             ),
             Query::Change(change) => self.apply(change),
             Query::CustomersChange(..) => unreachable!("the owner makes it a plain change"),
+            Query::IsProtected(disk) => {
+                Answer::IsProtected(self.newer.digests.get(disk).is_some_and(|it| it.is_protected))
+            }
             Query::InDoubt => Answer::InDoubt(self.ids.in_doubt()),
             Query::Unconfirmed => Answer::List(self.listed_if(|entry| entry.unconfirmed_since.is_some())),
             Query::Listing(disk) => {
@@ -251,6 +261,9 @@ impl Shard {
             Change::Unlist(disk) => self.unlist(disk),
             Change::Naming(ref change) => return Answer::Named(self.change_naming(change)),
             Change::Group(ref change) => return Answer::Group(self.decide_group(change)),
+            Change::TimeTrash { after, id, millis } => {
+                return Answer::LastStretch(self.count_stretch(after, id, millis));
+            }
             Change::ForgetGroup { attempt } => drop(self.newer.groups.remove(&attempt)),
         }
         Answer::Changed
@@ -387,6 +400,7 @@ impl Shard {
             self.give_up_name(disk);
             self.naming.forget(disk);
             self.newer.digests.remove(&disk);
+            self.newer.trash_times.forget(disk);
         }
     }
 
@@ -477,6 +491,6 @@ impl Shard {
                 (Phase::Listed, _) => entry.unconfirmed_since.map(|salvage| Chore::Repeat { disk, salvage }),
                 _ => None,
             });
-        of_entries.chain(self.naming.chores()).chain(self.group_chores())
+        of_entries.chain(self.naming.chores()).chain(self.group_chores()).chain(self.trash_chores())
     }
 }

@@ -104,6 +104,7 @@ impl Shard {
     pub(super) fn labelled_summary(&self, disk: DiskId) -> DiskSummary {
         let mut labels = self.naming.labels.get(&disk).cloned().unwrap_or_default();
         labels.extend(self.has_only_snapshots(disk).then(|| (DELETED_LABEL.into(), "snapshots-kept".into())));
+        labels.extend(self.trash_labels(disk).into_iter().flatten());
         DiskSummary { labels, ..self.entries[&disk].summary() }
     }
 

@@ -1,11 +1,12 @@
 //! What a shard knows of its disks' snapshots: which disks are deleted but for those, and where a label may be found.
+//! The same digest says which disks are protected, or in the trash.
 //!
 //! Labels are in each disk's own log, so they come and go with their snapshots. The shard has only their hashes, which
 //! arrive with the disk's listing. Those may send a search to a disk in vain, and never keep it from one.
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use kelpie_node_api::Labels;
+use kelpie_node_api::{Labels, Trash};
 use kelpie_types::{DiskId, codec};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
@@ -39,11 +40,19 @@ pub struct SnapshotDigest {
     /// The disk has been deleted, and some of its snapshots haven't.
     are_all_that_is_left: bool,
     terms: Terms,
+    /// For when the disk's own log can't be read.
+    pub(super) is_protected: bool,
+    pub(super) trash: Option<Trash>,
 }
 
 impl SnapshotDigest {
     /// All that format 11 has.
-    pub(crate) const NONE: Self = Self { are_all_that_is_left: false, terms: Terms::Only(BTreeSet::new()) };
+    pub(crate) const NONE: Self = Self {
+        are_all_that_is_left: false,
+        terms: Terms::Only(BTreeSet::new()),
+        is_protected: false,
+        trash: None,
+    };
 
     pub fn new<'a>(are_all_that_is_left: bool, labels: impl Iterator<Item = &'a Labels>) -> Self {
         let terms =
@@ -52,7 +61,16 @@ impl SnapshotDigest {
         Self {
             are_all_that_is_left,
             terms: if terms.len() <= TERMS_MAX { Terms::Only(terms) } else { Terms::Any },
+            ..Self::NONE
         }
+    }
+
+    pub fn with_lifecycle(self, is_protected: bool, trash: Option<Trash>) -> Self {
+        Self { is_protected, trash, ..self }
+    }
+
+    fn stay(&self) -> Option<u64> {
+        self.trash.as_ref().map(|trash| trash.id)
     }
 
     fn may_have(&self, wanted: &[Term]) -> bool {
@@ -73,15 +91,20 @@ impl Shard {
 
     /// `room` is how large all the digests may be. A listing can't be refused, so past that it only gets vaguer.
     pub(super) fn note_snapshots(&mut self, disk: DiskId, digest: &SnapshotDigest, room: u64) {
-        let had_only_snapshots = self.has_only_snapshots(disk);
-        self.newer.digests.remove(&disk);
+        let before = self.newer.digests.remove(&disk).unwrap_or(SnapshotDigest::NONE);
+        // A whole stay, and the rename that ended it, may have passed between two listings.
+        let is_other_stay = digest.stay() != before.stay();
+        if is_other_stay {
+            self.newer.trash_times.forget(disk);
+        }
         if self.phase(disk) != Some(Phase::Listed) || *digest == SnapshotDigest::NONE {
             return;
         }
         let fits = (codec::size(&self.newer.digests) + codec::size(digest)) as u64 <= room;
         let terms = if fits { digest.terms.clone() } else { Terms::Any };
-        self.newer.digests.insert(disk, SnapshotDigest { terms, ..*digest });
-        if digest.are_all_that_is_left && !had_only_snapshots {
+        self.newer.digests.insert(disk, SnapshotDigest { terms, ..digest.clone() });
+        let was_deleted = before.are_all_that_is_left || before.trash.is_some();
+        if (digest.are_all_that_is_left && !was_deleted) || (digest.trash.is_some() && is_other_stay) {
             // It begins as it did, so that the same tokens reach it.
             let stem: String = self.entries[&disk].draft.name.chars().take(STEM_LENGTH_MAX).collect();
             self.give_made_up_name(disk, &format!("{stem}.deleted"));

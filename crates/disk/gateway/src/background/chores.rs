@@ -33,7 +33,8 @@ pub fn listing_of(meta: &Meta) -> (Listing, SnapshotDigest) {
         deleted: meta.is_gone(),
         reserved_at: meta.reserved_at(),
     };
-    (listing, SnapshotDigest::new(meta.deleted && !meta.is_gone(), meta.snapshot_labels()))
+    let digest = SnapshotDigest::new(meta.is_deleted() && !meta.is_gone(), meta.snapshot_labels());
+    (listing, digest.with_lifecycle(meta.is_protected(), meta.trash().cloned()))
 }
 
 impl Gateway {

@@ -112,7 +112,8 @@ struct StoredLayers {
 /// What a read of the slot would now take from each object, and how many of its blocks are dirty instead.
 fn clean_layers(state: &DiskState, slot: Slot, stored: StoredLayers) -> Option<(Vec<Layer>, usize)> {
     let (StoredLayers { base, mut layers }, head) = (stored, state.head());
-    (Rc::ptr_eq(&base, state.base()) && head.rolled_back <= base.through && !head.deleted).then_some(())?;
+    (Rc::ptr_eq(&base, state.base()) && head.rolled_back <= base.through && !head.is_deleted())
+        .then_some(())?;
     let (first, mut dirty) = (slot.block(0), BlockMask::default());
     for run in state.tail().dirty().within(first..Slot(slot.0 + 1).block(0)) {
         dirty.insert((run.blocks.start - first) as u16..(run.blocks.end - first) as u16);

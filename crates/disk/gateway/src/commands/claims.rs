@@ -33,6 +33,8 @@ pub(crate) fn claim_of_action(action: &Action) -> Claim {
         | Action::Stopped
         | Action::StoreInode => Claim::Free,
         Action::Reservation(_) | Action::Relay(_) | Action::Mirror(MirrorChange::Promote) => Claim::Open,
+        // They lead to deletes, but can be repeated without end.
+        Action::Protect { .. } | Action::Trash(_) | Action::Undelete => Claim::Open,
         Action::Rollback { .. } => Claim::Trim,
         Action::Refused { .. } | Action::Freeze => Claim::Note,
         Action::Resize { .. }

@@ -51,7 +51,7 @@ impl Disk {
         if proposal.needs_preparing_again(assumptions, &session.head(), &session.rt) {
             return Recorded::Unprepared;
         }
-        let &Proposal { ticket, seen, ref action, ref objection, cut } = proposal;
+        let &Proposal { ticket, seen, ref action, ref objection, cut, .. } = proposal;
         if session.head().has_forgotten(ticket, seen, action) {
             return Recorded::Forgotten;
         }

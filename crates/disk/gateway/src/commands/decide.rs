@@ -15,6 +15,7 @@ pub(super) struct Proposal {
     pub objection: Option<Refusal>,
     /// For a group's snapshot, what the disk must not have changed since.
     pub cut: Option<Cut>,
+    pub overrides_protection: bool,
 }
 
 /// What the waits for an action were chosen by.
@@ -35,12 +36,20 @@ pub(super) struct Decision {
 
 impl Proposal {
     pub fn new(ticket: u64, seen: u64, action: Action) -> Self {
-        Self { ticket, seen, action, objection: None, cut: None }
+        Self { ticket, seen, action, objection: None, cut: None, overrides_protection: false }
     }
 
     /// By the log alone.
     pub fn vet(&self, head: &Meta, rt: &Rt) -> Result<Verdict, Refusal> {
-        let verdict = head.vet(self.ticket, self.seen, &self.action)?;
+        let verdict = match head.vet(self.ticket, self.seen, &self.action) {
+            // It comes before those refusals, whose ways out would be taken in vain.
+            Ok(Verdict::Append) | Err(Refusal::HasSnapshots { .. } | Refusal::Reserved { .. })
+                if head.is_protected_from(&self.action) && !self.overrides_protection =>
+            {
+                Err(Refusal::Protected)
+            }
+            verdict => verdict,
+        }?;
         match head.limit_passed_by(&self.action, &rt.bounds()).filter(|_| verdict == Verdict::Append) {
             Some((bound, refusal)) => {
                 rt.reached(bound);

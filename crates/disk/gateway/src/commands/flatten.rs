@@ -100,7 +100,7 @@ impl Session {
     /// Whether the disk has been neither rolled back nor deleted since that checkpoint.
     fn descends_from(&self, checkpoint: &Meta) -> bool {
         let head = self.head();
-        head.rolled_back == checkpoint.rolled_back && !head.deleted
+        head.rolled_back == checkpoint.rolled_back && !head.is_deleted()
     }
 }
 

@@ -36,7 +36,7 @@ impl Gateway {
 }
 
 impl Disk {
-    /// The position of the last rollback. It tries for as long as the caller waits.
+    /// The position of the last rollback, or move to the trash. It tries for as long as the caller waits.
     ///
     /// It seeks the writer as a client does, and not as a command does. So a log whose writer is dead is taken over
     /// here, where it is about to be needed. By way of a keeper, that took two takeovers and over 5 s.

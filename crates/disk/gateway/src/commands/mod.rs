@@ -83,7 +83,7 @@ impl Gateway {
                     let reply = match &*session.head() {
                         head if let Err(refusal) = head.check_is_live() => Reply::Refused(refusal),
                         head if head.mirror.is_some() => Reply::Refused(Refusal::IsMirror),
-                        head => Reply::RolledBackAt(head.rolled_back),
+                        head => Reply::RolledBackAt(head.urls_ended()),
                     };
                     session.commit_commands().await.map(|()| reply)
                 }
@@ -100,6 +100,10 @@ impl Gateway {
                     let why =
                         silent.map(|node| format!("node {node}, where the disk is reserved, doesn't answer"));
                     Ok(why.map_or(Reply::Done, |why| Reply::Refused(Refusal::NotReady { why })))
+                }
+                Command::DeleteOwnSnapshot { ticket, seen, name } => {
+                    let proposal = Proposal::new(ticket, seen, Action::DeleteSnapshot { name });
+                    Box::pin(disk.act(&session, Proposal { overrides_protection: true, ..proposal })).await
                 }
                 Command::Group { seen, action, step } => {
                     Box::pin(disk.take_group_step(&session, seen, action, step)).await
@@ -185,7 +189,7 @@ impl Disk {
         meta.guests.last_writer = committed.last_writer;
         meta.guests.relay_writes = committed.relay_writes;
         // Else the name would be listed, and taken, for a disk that is said not to exist.
-        if meta.deleted {
+        if meta.is_deleted() {
             session.catalog_informed(meta.unlisted).await?;
         }
         Ok(Description { meta, settled: base.through, pending, dirty_slots, is_out_of_space, attached_to })

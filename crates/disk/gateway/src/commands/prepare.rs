@@ -36,7 +36,7 @@ impl Disk {
         }
         let ends_transfer = session.head().ends_transfer(action);
         let needs_vacancy = match action {
-            _ if action.ends_live_inode() || matches!(action, Action::Mirror(_)) => !ends_transfer,
+            _ if action.needs_disk_unused() || matches!(action, Action::Mirror(_)) => !ends_transfer,
             Action::Reservation(ReservationChange::Attach(application)) => {
                 !application.force && session.head().reservation.is_none()
             }

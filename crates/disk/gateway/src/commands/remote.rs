@@ -25,6 +25,7 @@ impl Gateway {
             {
                 Some(ticket)
             }
+            Command::DeleteOwnSnapshot { ticket, .. } => Some(ticket),
             _ => None,
         };
         let (request, rt) = (Request { disk, command }, self.rt());
@@ -193,6 +194,17 @@ impl Gateway {
         self.command(disk, Command::Act { ticket, seen, action, objection: None, is_unused: false }, deadline)
             .await
             .map(drop)
+    }
+
+    pub async fn delete_own_snapshot(
+        &self,
+        disk: DiskId,
+        ticket: Ticket,
+        name: String,
+        deadline: Instant,
+    ) -> Result<(), Error> {
+        let command = Command::DeleteOwnSnapshot { ticket: ticket.id, seen: ticket.disk_seen, name };
+        self.command(disk, command, deadline).await.map(drop)
     }
 
     pub async fn force_delete(

@@ -108,7 +108,7 @@ impl Disk {
         if session.writer.is_deposed() {
             return Err(Setback::Delay);
         }
-        if session.head().deleted {
+        if session.head().is_deleted() {
             session.commit_commands().await.map_err(|_| Setback::Delay)?;
             return Err(Setback::Deleted);
         }

@@ -138,6 +138,9 @@ impl Disk {
                       delete it with `--force`"
                     .into(),
             }),
+            None if !is_unused && self.is_listed_as_protected().await? => Some(Refusal::Unsafe {
+                why: "the disk is stopped, and protected; if it is no longer wanted, delete it with `--force`".into(),
+            }),
             None => self.object_to_blind_delete().await,
         };
         // Whether it is refused or not, this ends every ticket so far, at no cost to a log that can't be trimmed.
@@ -172,6 +175,14 @@ impl Disk {
             .listing(self.id, self.gateway.rt().now() + timeouts::STOPPED_DISK_CATALOG)
             .await
             .ok()
+    }
+
+    async fn is_listed_as_protected(&self) -> Option<bool> {
+        if !self.gateway.peers.view().allows(kelpie_epoch::Feature::WayBack) {
+            return Some(false);
+        }
+        let deadline = self.gateway.rt().now() + timeouts::STOPPED_DISK_CATALOG;
+        self.gateway.catalog.is_protected(self.id, deadline).await.ok()
     }
 
     /// The record ends the export for a release that can replay the log, too.

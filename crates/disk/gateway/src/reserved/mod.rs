@@ -100,7 +100,7 @@ impl Gateway {
             let disk = self.disk(LogId::from(export.disk).disk()?);
             let session = disk.acquire_if_vacant().await?;
             disk.defer_to_gateway(&session).await.ok()?;
-            disk.describe_as_confirmed(&session, Settle::No).await.ok().filter(|it| !it.meta.deleted)
+            disk.describe_as_confirmed(&session, Settle::No).await.ok().filter(|it| !it.meta.is_deleted())
         };
         match self.rt().deadline(deadline, Box::pin(as_writer)).await {
             Ok(Some(description)) => Ok(description.meta),

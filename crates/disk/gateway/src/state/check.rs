@@ -45,7 +45,14 @@ impl DiskState {
         self.tail.steps().iter().for_each(|step| _ = replayed.apply(step.position, &step.op));
         let essence = |meta: &Meta| {
             let snapshots = Vec::from_iter(meta.snapshots.iter().map(|it| (it.position, it.is_hidden())));
-            (meta.size, meta.deleted, meta.rolled_back, meta.attached, meta.reservation.clone(), snapshots)
+            (
+                meta.size,
+                meta.is_deleted(),
+                meta.rolled_back,
+                meta.attached,
+                meta.reservation.clone(),
+                snapshots,
+            )
         };
         assert_eq!(essence(&self.head), essence(&replayed), "the head is what a successor would replay");
     }

@@ -46,6 +46,10 @@ impl Disks {
                         Chore::FinishGroup { attempt, ref disks } => {
                             self.finish_group(attempt, disks, deadline).await
                         }
+                        Chore::TimeTrash { shard, after, wanted } => {
+                            self.trash.time(shard, after, wanted, deadline).await
+                        }
+                        Chore::EmptyTrash { disk, stay } => _ = self.trash.empty(disk, stay, deadline).await,
                         Chore::Repeat { disk, salvage } => {
                             if self.cx.gateway.repeat_listing(disk, deadline).await.is_ok() {
                                 let _ = self.cx.catalog.note_repeated(disk, salvage, deadline).await;

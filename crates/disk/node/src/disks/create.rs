@@ -124,6 +124,7 @@ impl Disks {
                     | Refusal::WouldShrink { .. }
                     | Refusal::IsMirror
                     | Refusal::OnlySnapshotsLeft
+                    | Refusal::InTrash
                     | Refusal::NotReady { .. }
             ))
         );

@@ -5,6 +5,7 @@ mod create;
 mod groups;
 mod naming;
 mod snapshots;
+mod trash;
 
 use std::rc::Rc;
 
@@ -12,13 +13,14 @@ use kelpie_epoch::Feature;
 use kelpie_gateway::Settle;
 use kelpie_inode::{Action, Inode, MirrorChange, Sampling};
 use kelpie_node_api::{
-    DiskCommand, DiskDetails, DiskSummary, Error, Labels, Limits, Location, Refusal, Ticket, check_name,
-    check_new_labels, check_size,
+    DiskCommand, DiskDetails, DiskSummary, Error, Labels, Limits, Location, Refusal, Ticket, Trash,
+    check_name, check_new_labels, check_size,
 };
 use kelpie_types::{BLOCK_SIZE, BLOCKS_PER_OBJECT, DiskId, ObjectId, Slot};
 
 use self::create::Order;
 use self::groups::GroupCounts;
+use self::trash::TrashTimer;
 use crate::durability::nameless::Nameless;
 use crate::health::usage::QUICK_WAIT;
 use crate::wiring::context::Context;
@@ -28,11 +30,17 @@ pub(crate) struct Disks {
     cx: Rc<Context>,
     nameless: Rc<Nameless>,
     pub groups: GroupCounts,
+    trash: Rc<TrashTimer>,
 }
 
 impl Disks {
     pub fn new(cx: &Rc<Context>, nameless: &Rc<Nameless>) -> Rc<Self> {
-        Rc::new(Self { cx: cx.clone(), nameless: nameless.clone(), groups: GroupCounts::default() })
+        Rc::new(Self {
+            cx: cx.clone(),
+            nameless: nameless.clone(),
+            groups: GroupCounts::default(),
+            trash: TrashTimer::new(cx),
+        })
     }
 
     pub async fn execute(
@@ -79,6 +87,19 @@ impl Disks {
             DiskCommand::Delete { with_snapshots } => Action::Delete { with_snapshots },
             DiskCommand::DeleteKeepingSnapshots => {
                 self.check_can_provision().map(|()| Action::DeleteKeepingSnapshots)?
+            }
+            DiskCommand::Protect { on } => {
+                self.check_allows(Feature::WayBack).map(|()| Action::Protect { on })?
+            }
+            DiskCommand::Trash { seconds, snapshots } => {
+                self.check_allows(Feature::WayBack)?;
+                let (id, deleted_at) = (ticket.id, self.cx.rt().unix_time());
+                Action::Trash(Box::new(Trash { id, name: name.into(), deleted_at, seconds, snapshots }))
+            }
+            DiskCommand::Undelete => self.check_allows(Feature::WayBack).map(|()| Action::Undelete)?,
+            DiskCommand::DeleteOwnSnapshot { snapshot } => {
+                self.check_allows(Feature::WayBack)?;
+                return self.cx.gateway.delete_own_snapshot(disk?, ticket, named(snapshot)?, deadline).await;
             }
             DiskCommand::ForceDelete { with_snapshots } => {
                 return self.cx.gateway.force_delete(disk?, ticket, with_snapshots, deadline).await;
@@ -147,7 +168,8 @@ impl Disks {
                 reservation: meta.reservation_info(),
                 snapshots: meta.visible_snapshots().count() as u64,
                 limits: meta.limits,
-                deleted: meta.deleted,
+                deleted: meta.is_deleted() || meta.trash().is_some(),
+                protected: meta.is_protected(),
                 version: Some(meta.version()),
                 mirror: meta.mirror_info(self.cx.rt().unix_time(), view.losses.serial),
                 outage: meta.reservation_info().map_or(meta.guests.outage.into(), |held| held.outage),

@@ -75,6 +75,8 @@ impl Display for Page {
             ("relocations_total", m.relocations, "Moves of disks between the gateway's threads."),
             ("snapshot_groups_total", m.groups_made, "Groups of snapshots that were asked of this node, and taken."),
             ("snapshot_groups_interrupted_total", m.groups_interrupted, "Tries that a slow or failed node interrupted."),
+            ("trashed_disks", m.trashed_disks, "Disks in the trash, in the shards of the catalog that this node owns."),
+            ("trashed_disks_overdue", m.overdue_disks, "Those of them whose time is up, and that are yet to be deleted."),
             ("hedged_stagings_total", m.hedged_stagings, "Times that a stand-in was asked, as a holder was late."),
             ("throttled_writes_total", m.throttled_writes, "Writes that waited for write-back to make room."),
             ("checkpoint_bytes_total", m.checkpoint_bytes, "One copy of the checkpoints and inode pages written."),

@@ -388,7 +388,7 @@ async fn check_room_to_flatten<N: Control>(link: &Link<N>, name: String) -> Resu
     Ok(Space::check_room(&status.nodes, disk?.shared)?)
 }
 
-/// The second step: creates, clones, resizes, renames, labels, limits, snapshots, rolls back, flattens or deletes.
+/// The second step: creates, clones, resizes, renames, labels, limits, snapshots, rolls back, flattens, protects, deletes or undeletes.
 #[utoipa::path(post, path = "/v1/disks/{name}/commands", params(("name" = String, Path)),
     request_body = Execute,
     responses((status = 200, description = "Done"), (status = "default", body = Failure)))]

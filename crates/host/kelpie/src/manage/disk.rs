@@ -3,10 +3,12 @@
 use std::path::PathBuf;
 
 use kelpie_client::{Client, ClientError};
-use kelpie_node_api::{DiskCommand, DiskDetails, Labels, Parent, check_export_name, check_size};
+use kelpie_node_api::{
+    DiskCommand, DiskDetails, Labels, Parent, TrashedSnapshots, check_export_name, check_size,
+};
 
 use super::transfer::{Reading, export, import};
-use super::{device, limit, list, mirror, reserve, tree};
+use super::{device, limit, list, mirror, reserve, trash, tree};
 use crate::error::{Error, Result};
 use crate::output::{Output, bytes_bar, table};
 use crate::units::Size;
@@ -75,9 +77,20 @@ pub enum Command {
         /// Keep its snapshots, under a name that begins NAME.deleted-, until they are deleted one by one
         #[arg(long, conflicts_with_all = ["with_snapshots", "force"])]
         keep_snapshots: bool,
-        /// Your word that no VM has it, if it is stopped and `disk list` says that it is unconfirmed
+        /// Your word that no VM has it and nobody wants it, if it is stopped, and unconfirmed or protected
         #[arg(long)]
         force: bool,
+        /// Free its name, but keep it for this long, such as 7d, so that `disk undelete` can bring it back
+        #[arg(long, value_name = "TIME", value_parser = trash::term, conflicts_with = "force")]
+        trash: Option<u32>,
+    },
+    /// Bring a disk back from the trash
+    Undelete(trash::Undelete),
+    /// Refuse to delete or roll back a disk, or to delete its snapshots
+    Protect {
+        name: String,
+        #[arg(value_parser = ["on", "off"], default_value = "on")]
+        state: String,
     },
     /// Make a disk that starts as a snapshot, or as another disk is now, and shares its data
     Clone {
@@ -167,6 +180,22 @@ impl Command {
                 }
                 output.done(format!("{name} is now {size}."))
             }
+            Self::Delete { name, with_snapshots, keep_snapshots, trash: Some(seconds), .. } => {
+                let snapshots = match (with_snapshots, keep_snapshots) {
+                    (true, _) => TrashedSnapshots::Delete,
+                    (_, true) => TrashedSnapshots::Keep,
+                    _ => TrashedSnapshots::Refuse,
+                };
+                client.change(&name, DiskCommand::Trash { seconds, snapshots }).await?;
+                output
+                    .done(format!("Moved {name} to the trash. `kelpie disk undelete {name}` brings it back."))
+            }
+            Self::Undelete(undelete) => undelete.run(client, output).await,
+            Self::Protect { name, state } => {
+                let on = state == "on";
+                client.change(&name, DiskCommand::Protect { on }).await?;
+                output.done(format!("{name} is {}protected.", if on { "" } else { "not " }))
+            }
             Self::Delete { name, keep_snapshots: true, .. } => {
                 client.change(&name, DiskCommand::DeleteKeepingSnapshots).await?;
                 output.done(format!(
@@ -247,7 +276,8 @@ fn show(disk: &DiskDetails) -> String {
         ("Limits", limit::describe(&disk.limits)),
     ];
     let mirror = disk.mirror.as_ref().map(|it| ("Mirror", mirror::describe(it)));
-    table(rows.into_iter().chain(mirror).map(|(label, value)| [label.into(), value]))
+    let protection = disk.protected.then(|| ("Protected", "from deletes and rollbacks".into()));
+    table(rows.into_iter().chain(mirror).chain(protection).map(|(label, value)| [label.into(), value]))
 }
 
 pub fn parent(parent: &Option<Parent>) -> String {

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use kelpie_client::Client;
-use kelpie_node_api::{DiskCommand, DiskFilter, DiskSummary, Labels, UsageMode};
+use kelpie_node_api::{DELETED_LABEL, DiskCommand, DiskFilter, DiskSummary, Labels, UsageMode};
 
 use super::disk::parent;
 use crate::error::{Error, Result};
@@ -30,6 +30,9 @@ pub struct List {
     /// For billing: wait up to 10 s for the figures, and estimate none
     #[arg(long)]
     exact: bool,
+    /// Only disks in the trash, with the names that they had and the time that they have left
+    #[arg(long)]
+    trash: bool,
 }
 
 #[derive(clap::Args)]
@@ -64,14 +67,19 @@ fn key_and_value(text: &str) -> std::result::Result<(String, String), &'static s
 
 impl List {
     pub async fn run(self, client: &Client, output: Output) -> Result {
-        let Self { prefix, label, node, limit, after, exact } = self;
+        let Self { prefix, mut label, node, limit, after, exact, trash } = self;
+        let is_all_trash =
+            trash && label.is_empty() && [&prefix, &node, &after].iter().all(|it| it.is_none());
+        label.extend(trash.then(|| kelpie_node_api::TRASH_SELECTOR.into()));
         let label = (!label.is_empty()).then(|| label.join(","));
         let is_filtered = [&prefix, &label, &node, &after].iter().any(|it| it.is_some());
         let usage = if exact { UsageMode::Exact } else { UsageMode::Quick };
         let disks = client.find_disks(&DiskFilter { prefix, label, node, after, limit, usage }).await?;
         output.show(&disks, |disks| match disks[..] {
+            [] if is_all_trash => "The trash is empty.".into(),
             [] if is_filtered => "No disk matches.".into(),
             [] => "No disks yet. Make one with `kelpie disk create NAME --size 10G`.".into(),
+            _ if trash => super::trash::table(disks),
             _ => headed(HEADER, disks.iter().map(row)),
         })?;
         let is_due = |disk: &&DiskSummary| disk.usage.is_none_or(|usage| exact && !usage.is_exact);
@@ -104,6 +112,9 @@ impl Label {
 const HEADER: [&str; 8] = ["NAME", "SIZE", "PARENT", "RESERVED", "CREATED", "OWN", "SNAPSHOTS", "LABELS"];
 
 fn row(disk: &DiskSummary) -> [String; 8] {
+    let mut labels = disk.labels.clone();
+    // `--trash` shows the rest.
+    labels.retain(|key, _| key == DELETED_LABEL || !key.starts_with(DELETED_LABEL));
     let mark = if disk.usage.is_some_and(|usage| usage.is_exact) { "" } else { "~" };
     [
         disk.name.clone(),
@@ -117,7 +128,7 @@ fn row(disk: &DiskSummary) -> [String; 8] {
         date(disk.created),
         disk.usage.map_or("?".into(), |usage| Size(usage.own_bytes).to_string()),
         disk.usage.map_or("?".into(), |usage| format!("{mark}{}", Size(usage.snapshot_bytes))),
-        describe_labels(&disk.labels),
+        describe_labels(&labels),
     ]
 }
 

@@ -167,7 +167,11 @@ pub async fn demote(client: &Client, name: &str, output: Output) -> Result {
     client.change(name, DiskCommand::CreateSnapshot { snapshot: snapshot.clone() }).await?;
     if let Err(error) = client.change(name, DiskCommand::Mirror(MirrorCommand::Demote)).await {
         if !error.may_have_happened() {
-            client.change(name, DiskCommand::DeleteSnapshot { snapshot }).await?;
+            let delete = match error.refusal() {
+                Some(kelpie_node_api::Refusal::Protected) => DiskCommand::DeleteOwnSnapshot { snapshot },
+                _ => DiskCommand::DeleteSnapshot { snapshot },
+            };
+            client.change(name, delete).await?;
             client.changes().forget();
         }
         return Err(error.into());

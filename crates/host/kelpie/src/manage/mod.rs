@@ -22,6 +22,7 @@ mod status;
 mod token;
 mod top;
 mod transfer;
+pub mod trash;
 mod tree;
 
 use std::time::Duration;

@@ -48,6 +48,12 @@ fn describe(space: &Space, usage: UsageMode) -> String {
         count(space.hosts_losable_at_once, "host"),
         space.hosts_losable_in_turn
     );
+    if space.trash_bytes > 0 {
+        text += &format!(
+            "\nDisks in the trash take {}; see `kelpie disk list --trash`.",
+            Size(space.trash_bytes)
+        );
+    }
     if space.silent_nodes > 0 {
         text += &format!(
             "\nThis leaves out {} that gave no figures; see `kelpie status`.",

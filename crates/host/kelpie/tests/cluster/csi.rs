@@ -19,10 +19,14 @@ impl Drop for Process {
 
 /// With a token that is confined to its prefix. It asks n0.
 fn start_controller(cluster: &Cluster) -> (Process, tempfile::TempDir) {
+    start_controller_with(cluster, &[])
+}
+
+fn start_controller_with(cluster: &Cluster, flags: &[&str]) -> (Process, tempfile::TempDir) {
     let (token, folder) =
         (cluster.run("token create csi --role disk-manager --prefix k8s-"), tempfile::tempdir().unwrap());
     let mut command = Command::new(KELPIE);
-    command.args(["csi", "controller", "--api", cluster.flag(0, "api")]);
+    command.args(["csi", "controller", "--api", cluster.flag(0, "api")]).args(flags);
     command.arg(format!("--endpoint=unix://{}/csi.sock", folder.path().display()));
     (Process(command.env("KELPIE_TOKEN", token["token"].as_str().unwrap()).spawn().unwrap()), folder)
 }
@@ -155,4 +159,24 @@ fn a_volume_leaves_its_host_only_on_the_platforms_word_and_an_outage_is_never_ab
             );
         });
     }
+}
+
+#[test]
+fn a_volume_in_the_trash_has_gone_for_the_platform_until_it_is_undeleted() {
+    let cluster = Cluster::start(3);
+    let (_process, folder) = start_controller_with(&cluster, &["--trash", "7d"]);
+    with_controller(&cluster, &folder, |csi| {
+        let id = csi.create(&volume("pvc-1", MIB, None));
+        let taken = csi.snapshot(&id, "snapshot");
+        cluster.run("disk protect k8s-pvc-1");
+        csi.assert_fails("DeleteVolume", &named(&id), FAILED_PRECONDITION);
+        cluster.run("disk protect k8s-pvc-1 off");
+        csi.tell("DeleteVolume", &named(&id));
+        csi.assert_fails("ControllerPublishVolume", &publish(&id, "n1"), NOT_FOUND);
+        csi.create(&volume("pvc-2", MIB, from_snapshot(&taken)));
+        csi.tell("DeleteSnapshot", &named(&taken));
+        assert_eq!(cluster.names("disk list --trash").len(), 1);
+        cluster.run("disk undelete k8s-pvc-1");
+        csi.tell("ControllerPublishVolume", &publish(&id, "n1"));
+    });
 }

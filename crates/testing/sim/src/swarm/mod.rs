@@ -91,7 +91,7 @@ pub fn run_seed_with_drivers(seed: u64) -> Summary {
     run(seed, Variant::Drivers)
 }
 
-/// The same seed, with one more VM, whose disks are snapshotted in groups.
+/// The same seed, with one more VM, whose disks are snapshotted in groups, and a disk that uses the trash.
 ///
 /// # Panics
 /// As [`run_seed`] does.

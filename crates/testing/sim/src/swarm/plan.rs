@@ -51,7 +51,7 @@ pub struct Plan {
     pub runs: bool,
     /// Tenants also do what only drivers ask for.
     pub drivers: bool,
-    /// A further VM has several disks, whose snapshots are taken in groups.
+    /// A further VM has several disks, whose snapshots are taken in groups, and a further disk uses the trash.
     pub groups: bool,
     pub episodes: u64,
     /// It comes after the last episode.

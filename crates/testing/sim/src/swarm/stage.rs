@@ -52,6 +52,9 @@ pub struct Work {
     /// Groups of snapshots that were made and read, and those that were refused.
     pub groups: u64,
     pub failed_groups: u64,
+    /// Disks that came back from the trash and were read, and those whose time there ran out.
+    pub undeleted: u64,
+    pub emptied: u64,
     pub at_rest: AtRest,
     pub vms: VmWork,
 }

@@ -99,6 +99,7 @@ mod stripes;
 mod tickets;
 mod tokens;
 mod torn_write_back;
+mod trash;
 mod unmounted;
 mod unread_copies;
 mod urls;

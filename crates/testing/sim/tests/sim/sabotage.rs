@@ -8,7 +8,7 @@ use kelpie_sim_env::Machine;
 
 use crate::failover::{Mishap, take_over_from};
 use crate::snapshots::{Look, first_failure, second_failure};
-use crate::{branches, clocks, groups, lineage, many_drives, power_cuts, recovery, staging};
+use crate::{branches, clocks, groups, lineage, many_drives, power_cuts, recovery, staging, trash};
 
 const WRONG: &str = "wrong answer";
 const UNREADABLE: &str = "unreadable";
@@ -217,4 +217,9 @@ fn confirm_unread_in_random_schedules() {
 #[test]
 fn ignore_cuts() {
     script_catches(Rule::IgnoreCuts, WRONG, || _ = groups::take_groups_of_a_busy_vm([0, 1]));
+}
+
+#[test]
+fn trust_fastest_clock() {
+    script_catches(Rule::TrustFastestClock, WRONG, || trash::stay_with_clocks(&[(0, 2_000_000)]));
 }

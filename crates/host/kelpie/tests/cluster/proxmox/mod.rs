@@ -55,6 +55,25 @@ fn a_volume_is_snapshotted_rolled_back_made_a_template_cloned_and_freed() {
 }
 
 #[test]
+fn a_volume_that_is_freed_into_the_trash_gives_up_its_name_and_can_come_back() {
+    let site = Site::start(3);
+    let mut host = site.host(0);
+    assert_eq!(host.allocate(100), DISK);
+    host.qemu_io(DISK, None, "write -P 1 0 64k");
+    host.call("volume_snapshot", json!([DISK, "one"]));
+    host.settings["kelpie-trash"] = "7d --force".into();
+    host.refuses("free_image", json!([DISK]), "not a valid kelpie-trash");
+    host.settings["kelpie-trash"] = "7d".into();
+    for _ in 0..2 {
+        host.call("free_image", json!([DISK]));
+    }
+    assert!(host.volumes().is_empty());
+    assert_eq!(host.allocate(100), DISK);
+    site.cluster.run(&format!("disk undelete pve-{DISK} --as pve-vm-100-disk-1"));
+    host.qemu_io("vm-100-disk-1", Some("one"), "read -P 1 0 64k");
+}
+
+#[test]
 fn names_stay_text_and_a_new_storage_has_no_others_disks() {
     let site = Site::start(3);
     let mut host = site.host(0);

@@ -1,6 +1,7 @@
-//! The owner of a VM with several disks, who takes their snapshots in groups, and judges them.
+//! The owner of a VM with several disks, who takes their snapshots in groups, and judges them. `trash` has another.
 
 mod guest;
+mod trash;
 
 use std::ops::RangeInclusive;
 use std::rc::Rc;
@@ -18,6 +19,7 @@ use super::stage::{Phase, Stage};
 const WRITTEN: usize = 2;
 const DISKS: [&str; WRITTEN + 1] = ["group-a", "group-b", "group-idle"];
 const SIZE: u64 = 8 << 20;
+const DELETE: DiskCommand = DiskCommand::Delete { with_snapshots: true };
 const GROUPS_KEPT: usize = 2;
 /// A run with fewer proves too little.
 const GROUPS_MIN: u64 = 3;
@@ -33,6 +35,10 @@ struct Owner {
 
 /// Returns once the run is closing, and leaves no disk.
 pub async fn run(stage: &Rc<Stage>) {
+    futures::join!(take_groups(stage), trash::run(stage));
+}
+
+async fn take_groups(stage: &Rc<Stage>) {
     let disks = DISKS.map(|name| Commands::new(stage, name));
     let (mut owner, guest) =
         (Owner { stage: stage.clone(), disks, groups: vec![], spent: vec![] }, Guest::default());
@@ -49,32 +55,32 @@ pub async fn run(stage: &Rc<Stage>) {
     };
     race(snapshots, guest.run(stage, &DISKS.map(String::from)[..WRITTEN])).await;
     owner.expect_only_known_groups().await;
-    let deleting = owner.on_each_disk(DiskCommand::Delete { with_snapshots: true });
+    let deleting = owner.on_each_disk(DELETE);
     stage.cluster.rt().timeout(STUCK, deleting).await.expect("stuck: deleting a group's disks");
+}
+
+/// Carries out a command that nothing stands in the way of for long.
+async fn insist(disk: &Commands, command: DiskCommand) {
+    let deletes = matches!(command, DiskCommand::Delete { .. } | DiskCommand::Trash { .. });
+    loop {
+        match disk.run(command.clone()).await {
+            Outcome::Done => return,
+            Outcome::RefusedOnRepeat(Refusal::NoSuchDisk) if deletes => return,
+            Outcome::Unavailable => {}
+            // Its guest may have only just left, or a copy of the command was refused for that.
+            Outcome::Refused(Refusal::InUse { .. } | Refusal::MayBeInUse { .. } | Refusal::Superseded)
+            | Outcome::RefusedOnRepeat(
+                Refusal::InUse { .. } | Refusal::MayBeInUse { .. } | Refusal::Superseded,
+            ) if deletes => {}
+            refused => panic!("wrong answer: {command:?} gave {refused:?}"),
+        }
+    }
 }
 
 impl Owner {
     async fn on_each_disk(&self, command: DiskCommand) {
         for disk in &self.disks {
-            loop {
-                match disk.run(command.clone()).await {
-                    Outcome::Done => break,
-                    Outcome::RefusedOnRepeat(Refusal::NoSuchDisk)
-                        if matches!(command, DiskCommand::Delete { .. }) =>
-                    {
-                        break;
-                    }
-                    Outcome::Unavailable => {}
-                    // Its guest may have only just left, or a copy of the command was refused for that.
-                    Outcome::Refused(refusal) | Outcome::RefusedOnRepeat(refusal)
-                        if matches!(command, DiskCommand::Delete { .. })
-                            && matches!(
-                                refusal,
-                                Refusal::InUse { .. } | Refusal::MayBeInUse { .. } | Refusal::Superseded
-                            ) => {}
-                    refused => panic!("wrong answer: {command:?} of a group's disk gave {refused:?}"),
-                }
-            }
+            insist(disk, command.clone()).await;
         }
     }
 

@@ -22,6 +22,7 @@ my $RECONNECT_DELAY = 86_400;
 my $TEMPLATE = 'proxmox.template';
 # In seconds. Every host asks every ten, and to answer, a node asks all others and lists all disks.
 my ($SPACE_LIFE, $SPACE_TIMEOUT) = (300, 5);
+my $TRASH_TIME = '[1-9][0-9]{0,3}[smhd]';
 my $VOLUME_NAME = qr/\A((vm|base)-([1-9][0-9]{0,8})-[A-Za-z0-9._-]+)\z/;
 
 # So that Proxmox never copies a disk in order to move its guest.
@@ -57,6 +58,11 @@ sub properties ($class) {
             type => 'string',
             enum => ['wait', 'fail'],
             default => 'wait',
+        },
+        'kelpie-trash' => {
+            description => "How long a deleted volume stays in Kelpie's trash, such as 7d. By default it goes at once.",
+            type => 'string',
+            pattern => $TRASH_TIME,
         },
         'kelpie-api' => {
             description => "The API of each host's own node.",
@@ -175,12 +181,18 @@ sub alloc_image ($class, $storeid, $scfg, $vmid, $format, $volname, $size, @) {
     return $volname;
 }
 
+my sub checked_trash ($time) {
+    my ($checked) = $time =~ /\A($TRASH_TIME)\z/;
+    return '--trash=' . ($checked // die "'$time' is not a valid kelpie-trash\n");
+}
+
 sub free_image ($class, $storeid, $scfg, $volname, @) {
+    my @trash = map { checked_trash($_) } $scfg->{'kelpie-trash'} // ();
     my $volume = access($class, $scfg, $volname);
     $volume->vacate;
     contents($class, $scfg, $volname, undef)->release if ($class->parse_volname($volname))[5];
     $volume->delete_views;
-    kelpie($scfg)->run(['disk', 'delete', $volume->name, '--with-snapshots'], expect => ['no_such_disk']);
+    kelpie($scfg)->run(['disk', 'delete', $volume->name, '--with-snapshots', @trash], expect => [qw(no_such_disk in_trash)]);
     return;
 }
 
