@@ -131,29 +131,22 @@ impl<'a> Edges<'a> {
         };
         let fill_unless_joined = async {
             let_others_begin().await;
-            self.expect_next_write().await;
+            self.expect_next_write();
             fill().await
         };
         race(join, fill_unless_joined).await
     }
 
-    /// A write in order will probably have a sequel. A guest that keeps a deep queue full sends that on hearing of an
-    /// earlier write, so it is worth waiting for until those are committed. Any other may be waiting for this one.
-    async fn expect_next_write(&self) {
+    /// A write in order will probably have a sequel, which a guest with a shallow queue may send only on hearing of this one.
+    fn expect_next_write(&self) {
         let Client { disk, .. } = self.client;
         let Some((session, byte_before)) = disk.live_session().zip(self.bytes.start.checked_sub(1)) else {
             return;
         };
         let follows_dirty_block =
             || session.state().tail().dirty().within(blocks_of(&(byte_before..self.bytes.start))).count() > 0;
-        if self.offered.is_none() && !follows_dirty_block() {
-            return;
-        }
-        if disk.writes.under_way.get() < DEEP_QUEUE {
+        if disk.writes.under_way.get() < DEEP_QUEUE && (self.offered.is_some() || follows_dirty_block()) {
             self.client.prefetch_after(self.bytes);
-        } else if disk.writes.is_sustained() {
-            self.turn.reached().await;
-            let _ = session.writer.commit(session.writer.last()).await;
         }
     }
 

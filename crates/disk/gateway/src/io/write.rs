@@ -45,18 +45,11 @@ pub(crate) struct Writes {
     pub under_way: Cell<usize>,
     /// When there last were none.
     pub since: Cell<Instant>,
-    /// How many have ended since then.
-    ended: Cell<usize>,
     /// When some were last taken out of the log for lack of room.
     abandoned_at: Cell<Option<Instant>>,
 }
 
 impl Writes {
-    /// Whether the guest replaces them as they end, and hasn't just sent one burst.
-    pub fn is_sustained(&self) -> bool {
-        self.ended.get() >= self.under_way.get()
-    }
-
     pub fn note_abandonment(&self, now: Instant) {
         self.abandoned_at.set(Some(now));
     }
@@ -125,7 +118,6 @@ impl<'a> Writing<'a> {
         let writes = &disk.writes;
         if writes.under_way.replace(writes.under_way.get() + 1) == 0 {
             writes.since.set(disk.gateway.rt().now());
-            writes.ended.set(0);
         }
         Self(disk)
     }
@@ -134,7 +126,6 @@ impl<'a> Writing<'a> {
 impl Drop for Writing<'_> {
     fn drop(&mut self) {
         self.0.writes.under_way.update(|count| count - 1);
-        self.0.writes.ended.update(|count| count + 1);
     }
 }
 

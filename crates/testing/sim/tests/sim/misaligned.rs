@@ -101,6 +101,32 @@ fn a_run_that_is_longer_than_its_queue_is_whole_to_its_end() {
     });
 }
 
+/// Bug 3680. A database writes its log's last page again with each commit, so most writes have no sequel.
+#[test]
+fn a_log_that_rewrites_its_last_page_keeps_up_with_a_deep_queue() {
+    Cluster::simulate(0, layout(), async |cluster| {
+        const PAGE: usize = 8 << 10;
+        let (guest, ..) = filled_disk(&cluster).await;
+        let waits = guest.request(|handle| {
+            let rt = cluster.rt().clone();
+            async move {
+                let write = async |nth: u16| {
+                    rt.sleep(Duration::from_micros(100) * nth.into()).await;
+                    let (page, began) = (nth / 3, rt.now());
+                    let content = if nth % 3 == 2 { page as u8 } else { 0xdd };
+                    let offset = (START + usize::from(page) * PAGE) as u64;
+                    handle.write(offset, vec![content; PAGE].into()).await.unwrap();
+                    rt.now() - began
+                };
+                join_all((0..600).map(write)).await
+            }
+        });
+        let longest = waits.await.into_iter().max().unwrap();
+        assert!(longest < Duration::from_millis(10), "they went one by one, and the last took {longest:?}");
+        assert_eq!(whole_writes(&guest, PAGE).await, 200);
+    });
+}
+
 #[test]
 fn a_snapshot_in_the_middle_of_a_run_has_only_whole_writes() {
     Cluster::simulate(0, layout(), async |cluster| {
