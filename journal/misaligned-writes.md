@@ -38,6 +38,7 @@ No write waits for that, so a block that can't be read holds up only the writes 
 
 **Waiting for the sequel.** The last write of each batch read its block, and we guessed that it had often logged that by the time that the next batch came. It now waits until the writes before it are committed, if the guest has 8 under way and has been replacing them as they end.
 A lone burst doesn't wait, since its flush would pay a round trip more. **Its gain is not shown:** the figures are within the noise of those before it, so our guess at where the other fifth goes may be wrong. Race it on a quiet machine, and take it out if it gains nothing there.
+It has since been taken out, because it made [a chain of a database's log](bugs/3680-a-log-off-the-grid-goes-one-commit-at-a-time.md).
 
 In those last runs the p99 of reads beside misaligned writes was 0.9 to 1.2 times that beside aligned ones.
 
