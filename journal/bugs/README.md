@@ -772,6 +772,7 @@ Each bug that isn't fixed is among the [known issues](../../README.md#known-issu
 | [3541](3541-torn-overwrite-refuses-a-removal.md) | after a power cut during write-back, a harmless removal can be refused | **open** |
 | [3600](3600-survivor-points-restored-homes-away.md) | a node that runs on through a restore has restored homes drop their logs | fixed |
 | [3620](3620-a-new-address-leaves-a-node-down.md) | a running host whose address changes stays down | fixed |
+| [3680](3680-a-log-off-the-grid-goes-one-commit-at-a-time.md) | a database's log off the 4 KiB grid goes one commit at a time, once its queue is deep | fixed |
 | [3780](3780-text-files-read-in-many-ways.md) | an NBD key file with a byte order mark is accepted, and its first key never works | fixed |
 | [3781](3781-desktops-files-in-an-archive.md) | an archive of one image is refused for its desktop's own files | fixed |
 | [3782](3782-full-data-directory-has-no-metric.md) | a full data directory has no metric or alert | fixed |
