@@ -125,6 +125,8 @@ struct Inner {
     start: Option<Start>,
     keeper_hints: Hints<Nodes>,
     owner_hints: Hints<NodeId>,
+    /// Owners that have answered only when they were given longer, and when.
+    distant_owners: Hints<(NodeId, kelpie_env::Instant)>,
     abandoned: Hints<Abandonment>,
     writers: Writers,
     stopped: stopped::StoppedLogs,
@@ -163,6 +165,7 @@ impl Logs {
             start: permits.start,
             keeper_hints: Hints::new(),
             owner_hints: Hints::new(),
+            distant_owners: Hints::new(),
             abandoned: Hints::new(),
             recalls: Recalls::new(permits.recalls),
             takeovers: permits.takeovers,

@@ -16,6 +16,9 @@ use crate::{Logs, PATIENCE, Unavailable};
 
 /// An owner that answers nothing for this long may be dead, and the keepers are asked again.
 const OWNER_SILENCE: Duration = Duration::from_millis(500);
+/// A node whose heartbeats take longer is marked down.
+const DISTANT_OWNER_SILENCE: Duration = Duration::from_millis(2500);
+const DISTANCE_MEMORY: Duration = Duration::from_secs(30);
 /// Between looks for an owner. It doubles each time.
 const PAUSE_MIN: Duration = Duration::from_millis(4);
 const PAUSE_MAX: Duration = Duration::from_millis(100);
@@ -69,7 +72,7 @@ impl Logs {
         deadline: Instant,
     ) -> Result<T, Unanswered> {
         let mut unanswered = Unanswered { maybe_done: false };
-        let (mut failed, mut was_turned_away) = (None, false);
+        let (mut failed, mut given_up, mut was_turned_away) = (None, None, false);
         let (mut pause, mut busy_pause) = (PAUSE_MIN, PAUSE_MAX);
         while self.rt().now() < deadline {
             let hint = self.0.owner_hints.get(log).filter(|&node| !self.is_passed_over(node, failed));
@@ -81,11 +84,24 @@ impl Logs {
                 },
             };
             let patience = deadline - self.rt().now();
-            let call = self
-                .peers()
-                .call(owner, request.clone().with(WhileAlive { timeout: patience, silence: OWNER_SILENCE }));
+            // One that was given up, and has answered the search for a detour since, is only far away.
+            let began = self.rt().now();
+            let was_distant = |(node, at)| node == owner && began - at < DISTANCE_MEMORY;
+            let is_distant = (given_up == Some(owner)
+                || self.0.distant_owners.get(log).is_some_and(was_distant))
+                && self.peers().silence(owner) < OWNER_SILENCE;
+            let silence = if is_distant { DISTANT_OWNER_SILENCE } else { OWNER_SILENCE };
+            let call =
+                self.peers().call(owner, request.clone().with(WhileAlive { timeout: patience, silence }));
             let outcome = call.await;
+            if matches!(outcome, Err(CallError::TimedOut)) {
+                given_up = Some(owner);
+            }
             if let Ok(Some(reply)) = outcome {
+                // One that had only been paused answers at once, and must be given up as soon as ever the next time.
+                if is_distant && self.rt().now() - began >= OWNER_SILENCE {
+                    self.0.distant_owners.remember(log, (owner, self.rt().now()));
+                }
                 self.0.owner_hints.remember(log, owner);
                 return Ok(reply);
             }
