@@ -85,9 +85,9 @@ These use scattered disks too. Each failed with striped ones at some point, and 
 
 | Tests | With striped disks | At the end |
 |---|---|---|
-| Three of `removals::`, on drives of 100 MiB | One host fills before the drain is asked for, and health is never `ok`. The disk's 24 slots are each in a partition of their own in either layout, so this is the luck of the hash. | fail |
-| `unread_copies::a_removal_does_not_count_on_a_last_copy…` | The disk is listed as losing last copies, where the test expects it to be unexamined. Not traced. | fails |
-| `unread_copies::a_host_that_did_not_survive…` | The unforced removal was refused, as it later was with scattered disks ([bug 3541](bugs/3541-torn-overwrite-refuses-a-removal.md)). | passes |
+| Three of `removals::`, on drives of 100 MiB | One host fills before the drain is asked for, and health is never `ok`. The disk's 24 slots are each in a partition of their own in either layout, so this is the luck of the hash. In two, the hosts have 56, 72, 86 and 74 MiB. In the third it is an accepted drain that fills one. All are [bug 3400](bugs/3400-few-stripes-fill-hosts-unevenly.md). | fail |
+| `unread_copies::a_removal_does_not_count_on_a_last_copy…` | The disk is listed as losing last copies, where the test expects it to be unexamined. That is the true answer, and the same as after the reading, so the store must have found a last copy torn by then. A test of striped disks now allows either. | fails |
+| `unread_copies::a_host_that_did_not_survive…` | The unforced removal was refused, as it later was with scattered disks ([bug 3541](bugs/3541-torn-overwrite-refuses-a-removal.md), which is fixed, and tested in both layouts). | passes |
 | Two of `losses::`, on a large write | In one, the check named only the slot's older block, and not the write. Not traced. | pass |
 | Three of `branches::`, on wear | In one, long reads took 1.22 times as long after the power cuts, and the limit is 1.2. | pass |
 

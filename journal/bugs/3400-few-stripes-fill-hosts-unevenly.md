@@ -4,11 +4,13 @@ Status: open.
 
 Harm: error.
 
-Known issue: Hosts that hold only a disk or two each can be tens of points apart in fullness, so one may fill while others have room.
+Known issue: Hosts that hold only a disk or two each can be tens of points apart in fullness, so one may fill while others have room, as in a drain that was accepted. Cancel that drain, or add a host.
 
 ## How it showed
 
 In the simulator, when disks were first [striped](../disk-layout.md). Five hosts of 600 and 1,200 MiB had one disk's 1,000 MiB. They ended between 61 and 89% full, after 455 MiB had been moved. With a scattered disk they end within 5 points.
+
+A drain is checked against the room of all the other hosts together. So on five hosts of 100 MiB, with one disk's 96 MiB, one is accepted that fills a host and never ends. The four that stay would be 83% full on average.
 
 ## Cause
 
@@ -19,3 +21,4 @@ Data moves in whole stripes, and there a stripe is a twentieth of a small host. 
 ## Tests
 
 `balance::one_disks_stripes_fill_unequal_hosts_evenly` is expected to fail, at its last step. Before that it shows that no write is refused, and that the weights rest.
+So is `removals::a_drain_that_is_accepted_fills_no_host_with_one_disks_stripes`, after it has cancelled the drain, seen health return and read the disk.

@@ -1,28 +1,26 @@
 # Bug 3541: after a power cut during write-back, a harmless removal can be refused
 
-Status: open.
-
-Harm: stop.
-
-Known issue: If a host doesn't survive a power cut that came during write-back, `member remove` can list a disk as unexamined and ask for `--yes`, although the disk's log has every block that was torn.
+Status: fixed.
 
 ## How it showed
 
 A test cuts the power 2 s after a write, which is when its write-back begins, and starts five of six hosts on drives of 256 KiB/s. After other changes had shifted its schedule, the unforced removal of the sixth was refused.
-Over 30 seeds that happens in 7 if the host is a home of the object, and in 3 if it isn't.
+Over 30 seeds that happened in 7 if the host was a home of the object, and in 3 if it wasn't.
 
 ## Cause
 
-In the world that was traced, the cut tore one block's overwrite on both homes that stay. Neither can mend the other, and no writer can replay the log until the host is removed.
-A copy on a store that is yet to be read for damage counts only if all of it is sound (`strike_off_proven`). The examination ran to its limit of 60 s without such a proof, and what isn't proven is listed.
+The cut tore one block's overwrite on every home that stays. None can mend another, and no writer can replay the log until the host is removed.
+A copy on a store that is yet to be read for damage counted only if all of it was sound (`strike_off_proven`), and what isn't proven is listed.
 
-The other worlds weren't traced. Of six, three ran to that limit too, and three ended just before it, taking the data for lost.
+## Fix
 
-## Why it stays
+Such an object now counts as safe if each block that a snapshot needs, and each of the live disk's that the log isn't sure to replace, is read from a home that stays (`stakes/holdings.rs`). That is a guest's own read, with its version and checksums, so nothing is taken on a claim.
 
-The refusal errs on the safe side. A fix must count the sound blocks of a damaged copy on an unread store, which loosens the check that guards last copies. None was tried.
+By itself that gained next to nothing: 10 of 60 removals were still refused with scattered disks, and 12 with striped ones. The minute had gone on reading copies that were already marked as damaged. Those are now passed over, and all 120 removals go through, in at most 47 s.
+
+Only thought about: having the homes mark all damage, and judging by their lists. A reading that ends early, as at a map that can't be read, would then look like a copy with no more damage.
 
 ## Tests
 
-`unread_copies::a_host_is_removed_unforced_although_the_power_cut_tore_an_overwrite_on_the_other_homes` is that world, and is expected to fail. `a_confirmed_removal_loses_no_block_that_was_torn_on_the_other_homes` removes the host with `--yes` there, and reads the write back.
-The test that showed it keeps its limits, and takes the next seed for the removal of a home.
+`unread_copies::a_host_is_removed_unforced_although_the_power_cut_tore_an_overwrite_on_the_other_homes`, which was expected to fail, now has six seeds in each layout. The test that first showed it has its old seed back.
+`a_removal_does_not_count_on_unread_copies_that_all_lack_one_block` guards the other side.

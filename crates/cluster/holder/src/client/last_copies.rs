@@ -14,16 +14,19 @@ use futures::future::join_all;
 use futures::{StreamExt, stream};
 use kelpie_epoch::View;
 use kelpie_store::CopyDamage;
-use kelpie_types::{COPIES, Coverage, DiskId, NodeId, ObjectId, Position};
+use kelpie_types::{BlockMask, COPIES, Coverage, DiskId, NodeId, ObjectId, Pin, Position};
 use serde::{Deserialize, Serialize};
 
 use super::Objects;
 use super::check::HOMES_AT_ONCE;
 use super::inspect::{CALLS_AT_ONCE, Versions};
+use super::reader::Sources;
 use crate::damage::{joint_coverage, joint_damage};
-use crate::messages::{INSPECTIONS_PER_MESSAGE, Inspect, ListSlot, Reading};
+use crate::messages::{INSPECTIONS_PER_MESSAGE, Inspect, ListSlot, Reading, Wanted};
 
 const SLOTS_AT_ONCE: usize = 8;
+/// Few enough to be read in time from a slow drive that is being read for damage too.
+const BLOCKS_PER_PROOF: usize = 16;
 
 /// A record that points to a staged object.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -110,11 +113,37 @@ impl Objects {
         unproven.retain(|object, _| !on_all_homes.contains_key(object));
         let reading = Reading { run, repair: false, unshared: None };
         for rank in 0..COPIES {
-            let sound = self.sound_at(&view, rank, &unproven, absent, Some(reading)).await;
+            // Reading a copy that is known to be damaged would only use up the time.
+            let listed = self.sound_at(&view, rank, &unproven, absent, None).await;
+            let mut hopeful = unproven.clone();
+            hopeful.retain(|object, _| listed.contains(object));
+            let sound = self.sound_at(&view, rank, &hopeful, absent, Some(reading)).await;
             unproven.retain(|object, _| !sound.contains(object));
         }
         needs.named.retain(|object, _| unproven.contains_key(object));
         needs.staged.retain(|write| unproven.contains_key(&write.object));
+    }
+
+    /// Whether the homes that stay serve all of these blocks now. That is proof even of a copy that is damaged elsewhere,
+    /// on a store that has yet to be read.
+    pub async fn are_read_from_homes(&self, object: ObjectId, pin: &Pin, absent: &[NodeId]) -> bool {
+        let mut homes = self.peers.view().homes(object.partition());
+        homes.retain(|home| !absent.contains(home));
+        let indices = Vec::from_iter(pin.blocks.iter());
+        let read = async |(nth, indices): (usize, &[u16])| {
+            let mut blocks = BlockMask::default();
+            indices.iter().for_each(|&index| blocks.insert(index..index + 1));
+            // One at a time, since a hedge would only double the work of drives that are busy.
+            for &home in homes.iter().cycle().skip(nth).take(homes.len()) {
+                let wanted = Wanted { object, version: pin.version, blocks: blocks.clone() };
+                if self.reader.read(wanted, Sources::InOrder([home].into_iter().collect())).await.is_ok() {
+                    return true;
+                }
+            }
+            false
+        };
+        let reads = stream::iter(indices.chunks(BLOCKS_PER_PROOF).enumerate()).map(read);
+        reads.buffer_unordered(COPIES).all(std::future::ready).await
     }
 
     /// Those of `objects` whose home of that rank has an undamaged copy of the version, after any `reading` of it.

@@ -373,6 +373,42 @@ fn of_two_drains_at_once_that_fit_only_singly_one_is_refused() {
     });
 }
 
+// Known issue: bug 3400.
+#[test]
+#[should_panic(expected = "a drain was accepted, and has filled a host")]
+fn a_drain_that_is_accepted_fills_no_host_with_one_disks_stripes() {
+    for seed in 1..8 {
+        Cluster::simulate(
+            seed,
+            Layout { drive_sizes: vec![100 << 20; 5], ..Layout::of(5) },
+            async |cluster| {
+                let guest = create(&cluster, "disk", 0).await;
+                fill_mebibytes(&cluster, &guest, 96, 1).await;
+                let is_a_host_full = async || {
+                    cluster.sleep(secs(30)).await;
+                    cluster
+                        .server(0)
+                        .status()
+                        .await
+                        .unwrap()
+                        .problems
+                        .iter()
+                        .any(|it| it.contains("out of space"))
+                };
+                let drain = async |on| {
+                    cluster.server(0).administer(ClusterCommand::Drain { node: "n4".into(), on }).await
+                };
+                if !is_a_host_full().await && drain(true).await == Some(Ok(())) && is_a_host_full().await {
+                    assert_eq!(drain(false).await, Some(Ok(())));
+                    cluster.until_healthy(RECOVERY).await;
+                    expect_slots(&guest, 24, 1).await;
+                    panic!("a drain was accepted, and has filled a host");
+                }
+            },
+        );
+    }
+}
+
 #[test]
 fn a_drain_that_fits_is_accepted_on_three_racks_and_of_a_node_that_is_down() {
     for is_down in [false, true] {

@@ -281,7 +281,15 @@ fn a_check_that_passes_leaves_no_rot_in_a_stores_log() {
 /// Some of the disk's homes are off, and the others are slowly reading their stores, which may be torn backups.
 /// Gives what removing the first would cost during the reading, and after it.
 fn stakes_beside_unread_stores(off: usize, is_torn: bool, slots: u64) -> [Stakes; 2] {
-    let layout = Layout { drives: 1, repair_after: secs(3600), ..Layout::of(5) }.scattered();
+    stakes_beside_unread_stores_in(with_lasting_faults(5).scattered(), off, is_torn, slots)
+}
+
+/// No host goes out.
+fn with_lasting_faults(nodes: usize) -> Layout {
+    Layout { drives: 1, repair_after: secs(3600), ..Layout::of(nodes) }
+}
+
+fn stakes_beside_unread_stores_in(layout: Layout, off: usize, is_torn: bool, slots: u64) -> [Stakes; 2] {
     Cluster::simulate(1, layout, async |cluster| {
         administer(&cluster, ClusterCommand::ScrubRate { rate: Some(0) }).await;
         administer(&cluster, ClusterCommand::RecoveryRate { rate: Some(0) }).await;
@@ -319,6 +327,16 @@ fn a_removal_does_not_count_on_a_last_copy_that_is_yet_to_be_read() {
     for is_torn in [true, false] {
         let [during, after] = stakes_beside_unread_stores(2, is_torn, SLOTS);
         assert_eq!(during.unexamined.len(), usize::from(is_torn), "{during:?}");
+        assert_eq!((after.last_copies.len(), after.unexamined.len()), (usize::from(is_torn), 0), "{after:?}");
+    }
+}
+
+/// The same of a striped disk. Its store may find a last copy torn before the question, and then that is the answer.
+#[test]
+fn a_removal_does_not_count_on_a_striped_disks_copies_that_are_yet_to_be_read() {
+    for (off, is_torn) in [(1, true), (1, false), (2, true), (2, false)] {
+        let [during, after] = stakes_beside_unread_stores_in(with_lasting_faults(5), off, is_torn, SLOTS);
+        assert_eq!(during.unexamined.len() + during.last_copies.len(), usize::from(is_torn), "{during:?}");
         assert_eq!((after.last_copies.len(), after.unexamined.len()), (usize::from(is_torn), 0), "{after:?}");
     }
 }
@@ -394,7 +412,10 @@ fn a_removal_that_needs_more_copies_than_can_be_read_in_time_is_harmless_once_th
 
 /// The power fails under a guest, and all hosts but one start again on slow drives. Gives how long its removal took.
 fn remove_after_a_power_cut(seed: u64, is_a_home: bool, yes: bool) -> Duration {
-    let layout = Layout { drives: 1, repair_after: secs(3600), ..Layout::of(6) }.scattered();
+    remove_after_a_power_cut_in(with_lasting_faults(6).scattered(), seed, is_a_home, yes)
+}
+
+fn remove_after_a_power_cut_in(layout: Layout, seed: u64, is_a_home: bool, yes: bool) -> Duration {
     Cluster::simulate(seed, layout, async |cluster| {
         administer(&cluster, ClusterCommand::RecoveryRate { rate: Some(0) }).await;
         let guest = create(&cluster, "disk", 0).await;
@@ -432,20 +453,58 @@ fn remove_after_a_power_cut(seed: u64, is_a_home: bool, yes: bool) -> Duration {
 #[test]
 fn a_host_that_did_not_survive_a_power_cut_is_removed_unforced_and_only_its_objects_are_read() {
     let (of_a_home, of_another) =
-        (remove_after_a_power_cut(1, true, false), remove_after_a_power_cut(0, false, false));
+        (remove_after_a_power_cut(0, true, false), remove_after_a_power_cut(0, false, false));
     let reading = secs(SLOT / (256 << 10));
     assert!(of_another < reading && reading < of_a_home, "{of_a_home:?} and {of_another:?}");
 }
 
-// Known issue: bug 3541.
+/// Bug 3541. The cut tears it in about a quarter of the worlds.
 #[test]
-#[should_panic(expected = "Refused(Unconfirmed)")]
 fn a_host_is_removed_unforced_although_the_power_cut_tore_an_overwrite_on_the_other_homes() {
-    let took = remove_after_a_power_cut(0, true, false);
-    assert!(secs(SLOT / (256 << 10)) < took, "{took:?}");
+    for layout in [with_lasting_faults(6).scattered(), with_lasting_faults(6)] {
+        for seed in 0..6 {
+            let took = remove_after_a_power_cut_in(layout.clone(), seed, true, false);
+            assert!(secs(SLOT / (256 << 10)) < took, "seed {seed}: {took:?}");
+        }
+    }
 }
 
-/// The way out of bug 3541.
+/// What lets that removal through must not pass over a single block that the log doesn't have.
+#[test]
+fn a_removal_does_not_count_on_unread_copies_that_all_lack_one_block() {
+    // The last, so that the stores haven't found it by themselves when the question comes.
+    let offset = SLOT - BLOCK as u64;
+    for is_rewritten in [false, true] {
+        Cluster::simulate(0, with_lasting_faults(6), async |cluster| {
+            administer(&cluster, ClusterCommand::ScrubRate { rate: Some(0) }).await;
+            administer(&cluster, ClusterCommand::RecoveryRate { rate: Some(0) }).await;
+            let guest = create(&cluster, "disk", 0).await;
+            fill_mebibytes(&cluster, &guest, 4, 1).await;
+            write_block(&guest, offset, 7).await;
+            // The log may replace a block for the live disk, but not for a snapshot.
+            snapshot(&cluster, "disk", "old").await;
+            cluster.sleep(2 * QUIET).await;
+            let homes = locate(&cluster, "disk").await.1;
+            if is_rewritten {
+                write_block(&guest, offset, 8).await;
+            }
+            cluster.nodes().for_each(|node| cluster.machine(node).power_cut());
+            for &home in &homes[1..] {
+                let store = cluster.machine(home).mounted(&cluster.layout.drive_paths()[0]).unwrap();
+                let mut data = store.read_file(DATA).unwrap().to_vec();
+                data.chunks_mut(BLOCK).find(|page| **page == *block(7)).unwrap().fill(0);
+                restore_torn_backup(&store, data);
+                store.set_bandwidth(256 << 10);
+            }
+            cluster.nodes().filter(|&node| node != homes[0]).for_each(|node| cluster.start(node));
+            cluster.sleep(secs(5)).await;
+            let (server, names) = (cluster.server(homes[1]), vec![format!("n{}", homes[0])]);
+            let stakes = server.call(async move |node| node.stakes(&names).await).await.unwrap().unwrap();
+            assert_eq!(stakes.unexamined.len(), 1, "{stakes:?}");
+        });
+    }
+}
+
 #[test]
 fn a_confirmed_removal_loses_no_block_that_was_torn_on_the_other_homes() {
     remove_after_a_power_cut(0, true, true);

@@ -301,7 +301,43 @@ impl Assessor {
                 named.remove(&object);
             }
         }
-        if named.len() < count { lost_among(named).await } else { Some(lost) }
+        let mut lost = if named.len() < count { lost_among(named.clone()).await? } else { lost };
+        // A power cut may have torn the same overwrite on every home, and then no copy is sound as a whole.
+        while unread.is_some() && !lost.is_empty() {
+            for &object in &lost {
+                let is_data = !object.is_staged() && !object.slot.is_inode();
+                let replaced = replaced.get(&object.slot);
+                if !(is_data
+                    && self.are_needed_blocks_read(&census, object, replaced, &request.absent).await
+                    && named.remove(&object).is_some())
+                {
+                    return Some(lost);
+                }
+            }
+            lost = lost_among(named.clone()).await?;
+        }
+        Some(lost)
+    }
+
+    /// Whether the homes that stay serve every block that a snapshot needs, and those of the live disk that the log
+    /// hasn't `replaced`.
+    async fn are_needed_blocks_read(
+        &self,
+        census: &Census<'_, Gateway>,
+        object: ObjectId,
+        replaced: Option<&BlockMask>,
+        absent: &[NodeId],
+    ) -> bool {
+        let Ok(mut needed) = needed_of(census, object, true).await else { return false };
+        if let Some(replaced) = replaced {
+            needed.live.iter_mut().for_each(|pin| pin.blocks.subtract(replaced));
+        }
+        for pin in needed.live.iter().chain(&needed.snapshots) {
+            if !self.cx.gateway.objects().are_read_from_homes(object, pin, absent).await {
+                return false;
+            }
+        }
+        true
     }
 
     /// The records after the checkpoint that the next writer is sure to have, up to the first command. That might be a
