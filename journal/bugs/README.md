@@ -769,9 +769,10 @@ Each bug that isn't fixed is among the [known issues](../../README.md#known-issu
 | [3523](3523-confirm-voter-must-be-run-twice.md) | `confirm-voter` must be run twice after a restore that interrupted an epoch | **open** |
 | [3530](3530-a-drain-holds-up-a-takeover.md) | a drain keeps logs from being taken over after a power cut and two losses | fixed |
 | [3540](3540-lookup-waits-for-a-detour.md) | a takeover across a cut first waits 3 s to look the disk's name up | fixed |
-| [3541](3541-torn-overwrite-refuses-a-removal.md) | after a power cut during write-back, a harmless removal can be refused | **open** |
+| [3541](3541-torn-overwrite-refuses-a-removal.md) | after a power cut during write-back, a harmless removal can be refused | fixed |
 | [3600](3600-survivor-points-restored-homes-away.md) | a node that runs on through a restore has restored homes drop their logs | fixed |
 | [3620](3620-a-new-address-leaves-a-node-down.md) | a running host whose address changes stays down | fixed |
+| [3621](3621-commands-miss-a-distant-writer.md) | commands never reach a writer whose answers take over half a second | fixed |
 | [3680](3680-a-log-off-the-grid-goes-one-commit-at-a-time.md) | a database's log off the 4 KiB grid goes one commit at a time, once its queue is deep | fixed |
 | [3780](3780-text-files-read-in-many-ways.md) | an NBD key file with a byte order mark is accepted, and its first key never works | fixed |
 | [3781](3781-desktops-files-in-an-archive.md) | an archive of one image is refused for its desktop's own files | fixed |
