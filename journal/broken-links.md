@@ -44,3 +44,11 @@ Four bugs had one root: a mark in the epoch, which is a majority's view of a nod
 and one that was up was believed to get data ([2405](bugs/2405-partly-cut-off-gateway-keeps-its-disk.md)). In each the caller now tries, with the same large echo. The marks only decide how hard.
 
 Only thought about: searching for every node that is down, which would make the commonest fault, one dead host, cost every caller for minutes; and searching only while a guest's request is stalled, which needs a hook in each path that can stall.
+
+One run on five real nodes in network namespaces, with a debug build, checked every read of three guests at one gateway. They made about 200 requests a second each, 70% of them durable writes. None got an error or a wrong block.
+
+| Fault, one after another | Longest wait, s |
+|---|--:|
+| Three of the gateway's four links lose packets of over 1,000 bytes, for 45 s. It is marked down as sick. | 5.8 |
+| Its only relay is killed for 6 s. | 7.4 |
+| The links are mended, the gateway is paused, and a disk is attached elsewhere by force. | 3.8 |
