@@ -407,6 +407,59 @@ fn emptying_a_writer_that_never_stopped_ends_the_fork() {
     });
 }
 
+/// Every host has clients at the cut, so the logs follow their gateways, and the survivor writes some and keeps most.
+#[test]
+fn no_seat_is_left_waiting_once_a_survivor_with_busy_disks_is_emptied() {
+    const DISKS: usize = 6;
+    for seed in 0..2 {
+        Cluster::simulate(seed, Layout::of(6), async |cluster| {
+            let name = |disk| format!("disk{disk}");
+            for disk in 0..DISKS {
+                write_slots(&create(&cluster, &name(disk), disk).await, 2, OLDER).await;
+            }
+            cluster.sleep(secs(30)).await;
+            let backups = Vec::from_iter(cluster.nodes().map(|it| cluster.machine(it).drive().copy()));
+            let mut guests = Vec::new();
+            for disk in 0..DISKS {
+                guests.push(cluster.server(disk).open(&name(disk)).await.unwrap());
+            }
+            let survivor = seed as usize % 6;
+            guests.push(create(&cluster, "undone", survivor).await);
+            let cut_after = secs(2 + seed % 11);
+            let write = futures::future::join_all(guests.iter().enumerate().map(async |(disk, guest)| {
+                let writes = async {
+                    while guest.write(0, block(NEWER)).await.is_ok() {
+                        cluster.sleep(secs(1) / 4).await;
+                    }
+                };
+                let runs_on = disk == survivor || disk == DISKS;
+                _ = cluster.rt().timeout(if runs_on { secs(45) } else { cut_after }, writes).await;
+            }));
+            let others = || cluster.nodes().filter(|&it| it != survivor);
+            let restore = async {
+                cluster.sleep(cut_after + secs(1) / 100).await;
+                others().for_each(|it| cluster.machine(it).power_cut());
+                others().for_each(|it| cluster.machine(it).drive().restore_volume(&backups[it]));
+                for node in others() {
+                    cluster.start(node);
+                    cluster.sleep(secs(seed % 4) / 2).await;
+                }
+            };
+            futures::join!(write, restore);
+            drop(guests);
+            confirm_if_asked(&cluster).await;
+            cluster.destroy(survivor);
+            cluster.start(survivor);
+            confirm_if_asked(&cluster).await;
+            administer(&cluster, ClusterCommand::AcceptLoss { lost: Vec::new() }).await;
+            cluster.until_healthy(secs(60)).await;
+            for disk in 0..DISKS {
+                expect_slots(&open(&cluster, &name(disk)).await, 2, OLDER).await;
+            }
+        });
+    }
+}
+
 /// Bug 3522.
 #[test]
 fn the_checkpoint_of_a_node_that_never_stopped_frees_no_restored_block() {
