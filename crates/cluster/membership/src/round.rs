@@ -10,7 +10,7 @@ use futures::StreamExt;
 use futures::future::join_all;
 use futures::stream::FuturesUnordered;
 use kelpie_env::{Address, race};
-use kelpie_epoch::{Member, begins_era};
+use kelpie_epoch::{Feature, Member, begins_era};
 use kelpie_types::{EraId, Incarnation, Lineage, NodeId};
 
 use crate::Request;
@@ -403,14 +403,21 @@ impl Node {
             let answer = self.vote(epoch, step, given_up).await;
             (self.sender(), answer)
         } else {
-            let (voter, step) = (voter.id, step.clone());
+            let voter = voter.id;
+            let ask = |is_with_names| match (is_with_names, step.clone()) {
+                (true, step) => Ask::VoteWithout { given_up: given_up.into(), epoch, voter, step, is_repeat },
+                (false, step) => Ask::Vote { epoch, voter, step, is_repeat },
+            };
             // Voters are never waited for, and nor does 0.3.0 wait for more than a majority.
             let lifts_a_wait = given_up.iter().any(|node| !ledger.voters.contains(node));
-            let ask = match lifts_a_wait && ledger.node_supports(voter, kelpie_epoch::Feature::RuleOfATenth) {
-                true => Ask::VoteWithout { given_up: given_up.into(), epoch, voter, step, is_repeat },
-                false => Ask::Vote { epoch, voter, step, is_repeat },
-            };
-            let Some(reply) = self.ask_repeatedly(at, ask).await else { return Reply::Silent };
+            let is_listed_with_it = ledger.node_supports(voter, Feature::RuleOfATenth);
+            let mut reply = self.ask_repeatedly(at, ask(lifts_a_wait && is_listed_with_it)).await;
+            // It may have booted into a release that no epoch can list until it has voted.
+            let has_it = |it: &Envelope<Answer>| it.from.release.has_format(Feature::RuleOfATenth.format());
+            if lifts_a_wait && !is_listed_with_it && reply.as_ref().is_some_and(has_it) {
+                reply = self.ask_repeatedly(at, ask(true)).await;
+            }
+            let Some(reply) = reply else { return Reply::Silent };
             (reply.from, reply.body)
         };
         match answer {

@@ -109,9 +109,8 @@ fn a_host_that_is_converted_on_a_false_word_never_serves_beside_format_10() {
     });
 }
 
-// Known issue: bug 3223.
+/// Bug 3223.
 #[test]
-#[should_panic(expected = "one removal isn't enough")]
 fn a_host_that_is_gone_after_a_power_cut_which_began_the_upgrade_can_be_removed() {
     Cluster::simulate(0, Layout { newest_format: 11, ..Layout::of(6) }, async |cluster| {
         restart(&cluster, 0..6, last_release).await;
