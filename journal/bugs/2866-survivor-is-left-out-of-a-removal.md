@@ -1,10 +1,6 @@
 # Bug 2866: a survivor is left out of a removal, and refuses the era that follows
 
-Status: open.
-
-Harm: stop.
-
-Known issue: If `member remove --yes` leaves fewer than three voters, and one of them has a new address, a host that was `out` refuses the new era, and disks that need it stay stopped. Run `kelpie cluster confirm-history` on the host that took the removal.
+Status: fixed.
 
 ## How it showed
 
@@ -26,12 +22,13 @@ The removal began an era with two voters. A node takes an era on in one of three
 
 So each rule does what it says, and the host can't tell the real cluster from a drill. The script differs from one that passes only in the voter's address.
 
-## Why it stays
+## Fix
 
-The likely fix is to invite every member that answers when an era has fewer than three voters, as `invite_survivors` does for a forced one. That changes who counts as a witness, so it needs the model of eras first. It was not tried.
+An era with fewer than three voters invites every other member too, and waits two seconds at most for them. A witness is a host that the deciders reached before they decided, whether or not it votes. The model of eras has two scenarios with such a host, beside a drill and a restore. It has no eras of fewer than three voters, so it shows that this is safe, and not that it is needed.
 
-The host's log names `confirm-history`. Its `status` says only that the other node is in another era.
+Insisting on their answers, as a forced era does, was only thought through: a host that is `out` is often dead.
+A host that is off or cut off at that moment still has none of the three ways, and takes `confirm-history`.
 
 ## Tests
 
-In `removals.rs`: `a_host_that_is_out_follows_a_removal_by_the_last_voter_at_a_new_address` is the expected failure. One beside it passes without the new address, and another shows that `confirm-history` brings health back.
+In `removals.rs`, `a_host_that_is_out_follows_a_removal_by_the_last_voter_at_a_new_address` was the expected failure. The one after it cuts the host off for the removal, and shows that `confirm-history` brings health back.

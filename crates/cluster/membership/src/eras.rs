@@ -121,7 +121,10 @@ impl Node {
         let invitations =
             self.invite(next.voting_members(), era).filter(|&has_noted| std::future::ready(has_noted));
         let wanted = QUORUM.min(next.voters.len());
-        invitations.take(wanted).count().await >= witnesses_needed(next.voters.len())
+        // So few voters can't vouch for the era to a host that is out. It may be dead, so it isn't insisted on.
+        let others = next.everybody().filter(|it| wanted < QUORUM && !next.voters.contains(&it.id));
+        let others = self.env.rt.timeout(crate::round::SYNC_TIMEOUT / 2, self.invite(others, era).count());
+        futures::join!(invitations.take(wanted).count(), others).0 >= witnesses_needed(next.voters.len())
     }
 
     /// The same for a forced era. So few survivors can't vouch for it to each other, so every member that is

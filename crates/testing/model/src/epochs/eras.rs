@@ -64,9 +64,12 @@ pub struct Scenario {
     voters: usize,
     decisions: usize,
     strays: Strays,
+    /// The host that never votes is told of each era beforehand, as it is where voters are few.
+    invites_all: bool,
 }
 
-const POWER_CUTS: Scenario = Scenario { name: "power_cuts", voters: 5, decisions: 3, strays: Strays::None };
+const POWER_CUTS: Scenario =
+    Scenario { name: "power_cuts", voters: 5, decisions: 3, strays: Strays::None, invites_all: false };
 const THREE_VOTERS: Scenario = Scenario { name: "power_cuts_of_three_voters", voters: 3, ..POWER_CUTS };
 const A_DRILL: Scenario = Scenario { name: "drill", strays: Strays::Drill, ..POWER_CUTS };
 const A_RESTORE: Scenario = Scenario { name: "restore", strays: Strays::Restore, ..POWER_CUTS };
@@ -74,7 +77,13 @@ const A_SMALL_DRILL: Scenario =
     Scenario { name: "drill_of_three_voters", voters: 3, decisions: 2, ..A_DRILL };
 const A_REMOVAL: Scenario = Scenario { name: "undone_removal", strays: Strays::Removal, ..POWER_CUTS };
 
-pub const QUICK: &[Scenario] = &[POWER_CUTS, THREE_VOTERS, A_DRILL, A_SMALL_DRILL, A_RESTORE, A_REMOVAL];
+const ALL_INVITED: [Scenario; 2] = [
+    Scenario { name: "drill_beside_an_invited_host", invites_all: true, ..A_SMALL_DRILL },
+    Scenario { name: "restore_beside_an_invited_host", invites_all: true, decisions: 2, ..A_RESTORE },
+];
+
+pub const QUICK: &[Scenario] =
+    &[POWER_CUTS, THREE_VOTERS, A_DRILL, A_SMALL_DRILL, A_RESTORE, A_REMOVAL, ALL_INVITED[0], ALL_INVITED[1]];
 pub const DEEP: &[Scenario] = &[Scenario { name: "five_decisions", decisions: 5, ..POWER_CUTS }];
 pub const NEEDED: &[(Rule, Scenario)] = &[
     (Rule::UnprovenVotersBeginAnEra, A_RESTORE),
@@ -136,6 +145,8 @@ struct Host {
     label: Index,
     /// The last proposal that it has accepted.
     accepted: Option<Index>,
+    /// The last epoch whose era it was told of, though it had no vote.
+    invited_to: Option<Index>,
     is_proven: bool,
     is_stray: bool,
 }
@@ -239,6 +250,9 @@ impl Histories {
             // An earlier proposal seats no incarnation that began after it was made.
             voter.is_proven |= earlier.is_none();
         }
+        if self.scenario.invites_all && era.is_some() && earlier.is_none() {
+            state.hosts[HOSTS - 1].invited_to = Some(decided);
+        }
         state.hosts[proposer].heard = decided;
         Some(())
     }
@@ -246,7 +260,7 @@ impl Histories {
     fn is_witness(&self, state: &State, host: &Host, epoch: Index) -> bool {
         let era = state.epoch(epoch).eras.current();
         self.keeps(Rule::VotersAreWitnesses)
-            && host.accepted.is_some_and(|it| state.epoch(it).eras.current() == era)
+            && host.accepted.or(host.invited_to).is_some_and(|it| state.epoch(it).eras.current() == era)
     }
 
     /// What the host would make of the epoch, if all others answered it, or else only the strays.

@@ -443,7 +443,11 @@ fn a_drain_on_three_racks_is_refused_or_ends() {
 
 /// Of four hosts one is out, and so no voter. Two voters are lost, of which one comes back empty, and the third is
 /// rebooted. Then the host that was out returns, and the operator removes the voter that is gone.
-async fn remove_a_voter_beside_a_host_that_is_out(cluster: &Cluster, does_last_voter_move: bool) {
+async fn remove_a_voter_beside_a_host_that_is_out(
+    cluster: &Cluster,
+    does_last_voter_move: bool,
+    is_cut_off: bool,
+) {
     cluster.machine(1).kill();
     cluster.sleep(secs(30)).await;
     assert_eq!(cluster.server(3).status().await.unwrap().voters.len(), 3);
@@ -454,8 +458,10 @@ async fn remove_a_voter_beside_a_host_that_is_out(cluster: &Cluster, does_last_v
     }
     [3, 0, 1].into_iter().for_each(|node| cluster.start(node));
     cluster.sleep(secs(30)).await;
+    cluster.machine(1).set_isolated(is_cut_off);
     let removal = ClusterCommand::Remove { nodes: vec!["n2".into()], yes: true };
     assert_eq!(cluster.server(3).administer(removal).await, Some(Ok(())));
+    cluster.machine(1).set_isolated(false);
 }
 
 fn four_hosts_that_go_out_soon() -> Layout {
@@ -465,17 +471,16 @@ fn four_hosts_that_go_out_soon() -> Layout {
 #[test]
 fn a_host_that_is_out_follows_a_removal_by_the_last_voter() {
     Cluster::simulate(1, four_hosts_that_go_out_soon(), async |cluster| {
-        remove_a_voter_beside_a_host_that_is_out(&cluster, false).await;
+        remove_a_voter_beside_a_host_that_is_out(&cluster, false, false).await;
         cluster.until_healthy(RECOVERY).await;
     });
 }
 
-// Known issue: bug 2866.
+/// Bug 2866.
 #[test]
-#[should_panic(expected = "not healthy after 120s")]
 fn a_host_that_is_out_follows_a_removal_by_the_last_voter_at_a_new_address() {
     Cluster::simulate(1, four_hosts_that_go_out_soon(), async |cluster| {
-        remove_a_voter_beside_a_host_that_is_out(&cluster, true).await;
+        remove_a_voter_beside_a_host_that_is_out(&cluster, true, false).await;
         cluster.until_healthy(RECOVERY).await;
     });
 }
@@ -483,7 +488,7 @@ fn a_host_that_is_out_follows_a_removal_by_the_last_voter_at_a_new_address() {
 #[test]
 fn a_host_that_refuses_a_removal_by_a_voter_at_a_new_address_takes_the_operators_word() {
     Cluster::simulate(1, four_hosts_that_go_out_soon(), async |cluster| {
-        remove_a_voter_beside_a_host_that_is_out(&cluster, true).await;
+        remove_a_voter_beside_a_host_that_is_out(&cluster, true, true).await;
         cluster.sleep(secs(30)).await;
         let problems = cluster.server(1).status().await.unwrap().problems;
         assert!(problems.iter().any(|it| it.contains("in another era")), "{problems:?}");
