@@ -12,6 +12,7 @@ Each has the problem, the options and their figures, what was chosen, and what w
 | [write-path](write-path.md) | a log on any three of five keepers, then write-back |
 | [seats-and-moves](seats-and-moves.md) | a keeper that may have forgotten is a stranger to be seated |
 | [silent-keepers](silent-keepers.md) | no timer stands in for a keeper's answer |
+| [one command after a power cut](next-step.md) | `status` names the one that gives up least and is enough by itself |
 | [the rule of a tenth](rule-of-a-tenth.md) | a restart may lack fewer hosts than `accept-loss` must leave |
 | [resuming](resuming.md) | going on after a power cut without the hosts that stay away |
 | [where-logs-live](where-logs-live.md) | following the gateway against hashing; shared appends; 67 takeovers at once |

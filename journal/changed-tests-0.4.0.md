@@ -141,3 +141,14 @@ The author of the fixes wrote this table.
 |---|---|
 | `halted::every_page_that_a_relay_writes_…` | It waited for reads on a device that QEMU could have stopped. [Now QEMU can't](flaky-tests.md#reads-that-were-offered-to-a-device-that-had-stopped), and the comparison of pages is unchanged |
 | `slips::` and `manage::`, on a drain's words | They look for "has no copies left" in place of "holds nothing", after [bug 3783](bugs/3783-drained-drive-keeps-data.md) |
+
+## One way back after a power cut
+
+The author of these changes wrote these rows.
+
+| Change | Why it is as strict |
+|---|---|
+| Bugs 3223 and 2866 | Their expected failures lost only `should_panic`. |
+| `old_sets::the_advice_then_names_both_of_them`, bug 3240 | It asserts the advice that it used to look for, and then follows it and reads both writes. |
+| `removals::a_host_that_refuses_a_removal_…` | The host is now cut off during the removal, since it would otherwise be invited and refuse nothing. The assertions are the same, and the old schedule is bug 2866's test. |
+| `three_hosts_go_on_without_the_missing_ones_…`, on real processes | It also checks the next step. |

@@ -1,10 +1,6 @@
 # Bug 3240: after a power cut, the status names only one of two hosts that must be removed
 
-Status: open.
-
-Harm: error.
-
-Known issue: If over a tenth of the hosts stay away after a power cut, the status may advise removing only those that were up. A host that was already out is named once that removal is done, so disks wait for a second one. `kelpie member remove` takes both at once.
+Status: fixed.
 
 ## How it showed
 
@@ -13,10 +9,14 @@ One host is out, the power fails, and a keeper is destroyed. 0.3.0 advised `kelp
 
 ## Cause
 
-It wasn't traced. A guess: the advice goes by whom the takeovers wait for, and [the rule of a tenth](../../docs/epochs.md#the-rule-of-a-tenth) now holds them up before they have asked anybody.
+The voters wait for hosts by [the rule of a tenth](../../docs/epochs.md#the-rule-of-a-tenth), and answer no takeover, so no keeper can say whom its logs wait for. The advice then named only the missing voters or, by [bug 3260](3260-no-removal-advised-under-the-rule-of-a-tenth.md)'s fix, the hosts that aren't `out`. But once a keeper is removed, its logs wait for every member.
 
 With one keeper emptied and a bystander down, of seven hosts, the status advised no removal at all, where 0.3.0 did. It advised `cluster resume` and `cluster confirm-voter`, and `resume --yes` ended the wait. That looks like [bug 3260](3260-no-removal-advised-under-the-rule-of-a-tenth.md), and was not run again after its fix.
 
+## Fix
+
+While voters wait for one or two hosts, the advice names every host that is missing. The first try changed only bug 3260's advice, and the test still failed, since its keeper is a voter. It may name one that is `out` needlessly, if the other kept no log, but such a host should be removed anyway.
+
 ## Tests
 
-In `old_sets`, `the_advice_then_names_both_of_them` is expected to fail, after it has followed the advice to its end. `so_it_does_if_the_keeper_is_over_a_tenth_of_the_hosts` shows that one removal of both works.
+In `old_sets`, `the_advice_then_names_both_of_them` was the expected failure.

@@ -19,7 +19,7 @@ Teaching the simulator's operator to run `resume` or `confirm-voter` was only th
 
 ## What is left
 
-If the voters have a second reason to be confirmed, such as anchors that are no evidence, the removal should be refused and point to `confirm-voter`, which the status names first. That wasn't run. A host that is `out` is still named late ([bug 3240](3240-advice-takes-two-removals.md)).
+If the voters have a second reason to be confirmed, such as anchors that are no evidence, the removal should be refused and point to `confirm-voter`, which the status names first. That wasn't run. A host that is `out` was still named late ([bug 3240](3240-advice-takes-two-removals.md)).
 
 ## Tests
 

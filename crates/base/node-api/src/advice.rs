@@ -6,7 +6,7 @@
 use std::fmt;
 
 /// What an operator vouches for, to voters that can't be sure of it.
-const LIST_IS_CURRENT: &str =
+pub(crate) const LIST_IS_CURRENT: &str =
     "no node that is listed here has been removed or replaced, and none that has joined is missing";
 const STRAY_FOLDER: &str = "runs on the folder of a drill, or on one from after a backup that was restored";
 

@@ -18,6 +18,7 @@ mod listing;
 mod load;
 mod mirror;
 mod names;
+mod next_step;
 mod reports;
 mod reservation;
 mod shares;
@@ -47,6 +48,7 @@ pub use listing::{
 pub use load::{DiskLoad, DiskTraffic, LoadFilter, LoadOrder, Loads};
 pub use mirror::{MirrorCommand, MirrorInfo};
 pub use names::{DISK_SIZE_MAX, check_export_name, check_name, check_size, is_snapshot};
+pub use next_step::NextStep;
 pub use reports::*;
 pub use reservation::{
     Elsewhere, Grant, GuestSocket, Leaving, Listeners, Listening, Machine, OutagePolicy, Protocol,

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
-use crate::{DiskLoad, DriveStatus, Limits, ReservationInfo};
+use crate::{DiskLoad, DriveStatus, Limits, NextStep, ReservationInfo};
 
 /// The snapshot that a clone was made from, under the names that it had then.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
@@ -127,6 +127,10 @@ pub struct Status {
     pub recovery: Recovery,
     /// What is wrong and what is at risk, in plain sentences. Empty exactly when health is ok.
     pub problems: Vec<String>,
+    /// The one command to run, while disks or commands wait for an operator. There is none where hosts have two
+    /// histories, since the problems then call for a choice.
+    #[serde(default)]
+    pub next_step: Option<NextStep>,
     /// What should be mended, but does no harm yet: broken links, and racks that the cluster can't do without.
     pub warnings: Vec<String>,
     /// Logs that have lost a majority of their keepers: disks, and catalog shards.

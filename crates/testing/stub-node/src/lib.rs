@@ -83,6 +83,7 @@ impl Pretend {
             warnings: Vec::new(),
             stranded: Vec::new(),
             hosts_short_of_copies: 0,
+            next_step: None,
             traffic: Default::default(),
             busiest_disks: Vec::new(),
         };

@@ -189,6 +189,7 @@ async fn status<N: Control>(State(link): Node<N>) -> Answer<Status> {
             warnings: Vec::new(),
             stranded: Vec::new(),
             hosts_short_of_copies: 0,
+            next_step: None,
             traffic: Default::default(),
             busiest_disks: Vec::new(),
         })),

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use kelpie_node_api::{DriveState, Health, NodeState, NodeStatus, Recovery, Status};
+use kelpie_node_api::{DriveState, Health, NextStep, NodeState, NodeStatus, Recovery, Status};
 
 use crate::output::headed;
 use crate::units::{Size, count};
@@ -19,6 +19,9 @@ pub fn describe(status: &Status) -> String {
     };
     let mut lines = vec![format!("Health    {verdict}")];
     lines.extend(status.problems.iter().map(|problem| format!("          - {problem}")));
+    if let Some(NextStep { command, risk }) = &status.next_step {
+        lines.extend([format!("Next      {command}"), format!("Risk      {risk}")]);
+    }
     lines.extend(status.warnings.iter().map(|warning| format!("Warning   {warning}")));
     let nodes = &status.nodes;
     if nodes.is_empty() {

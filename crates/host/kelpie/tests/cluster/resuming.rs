@@ -24,6 +24,14 @@ fn three_hosts_go_on_without_the_missing_ones_only_if_told_and_remove_nobody() {
         let problems = status["problems"].to_string();
         problems.contains("missing: n0, n1.") && problems.contains("`kelpie cluster resume`")
     });
+    cluster.await_status("the next step", |status| {
+        status["next_step"]["command"] == "kelpie cluster resume --yes"
+    });
+    let in_words = format!("KELPIE_API={} KELPIE_SECRET_FILE=secret $KELPIE status", cluster.flag(2, "api"));
+    eventually("the same in words", || {
+        let said = cluster.try_shell(&in_words).stdout;
+        said.contains("\nNext      kelpie cluster resume --yes\nRisk      ").then_some(()).ok_or(said)
+    });
     let said = cluster.try_via(2, "cluster resume").exits(0).stdout;
     // Which it says depends on whether the voters have a margin.
     let names_what_waits =

@@ -52,6 +52,7 @@ mod migrations;
 mod misaligned;
 mod mistaken_histories;
 mod newcomers;
+mod next_step;
 mod old_sets;
 mod outages;
 mod overload;

@@ -5,6 +5,7 @@ mod drives;
 mod figures;
 mod gateways;
 mod hosts;
+mod next_step;
 mod problems;
 mod resume;
 
@@ -226,8 +227,12 @@ impl StatusCollector {
         roll.running = roll.running_unheard(&self.cx.membership.heard());
         let of_those_out =
             self.reports.gather(view, |member| view.losses.accepted && member.state == State::Out, &[]);
-        let (stranded, mut reached, of_those_out) =
-            futures::join!(self.stranded_logs(&roll, deadline), self.running_after_all(&roll), of_those_out);
+        let (stranded, mut reached, of_those_out, has_log_without_margin) = futures::join!(
+            self.stranded_logs(&roll, deadline),
+            self.running_after_all(&roll),
+            of_those_out,
+            self.has_log_without_margin(&roll)
+        );
         let emptied =
             Vec::from_iter(reached.extract_if(.., |_, it| *it == Whereabouts::Emptied).map(|it| it.0));
         roll.running.retain(|node| !emptied.contains(node));
@@ -248,7 +253,8 @@ impl StatusCollector {
             problems.push(roll.loss());
             problems.extend(roll.drives_that_may_have_lost_data(&of_those_out));
         }
-        problems.extend(roll.advice_to_resume(&stranded, |node| self.cx.membership.waived_life(node)));
+        let resume = roll.resume_that_helps(&stranded, |node| self.cx.membership.waived_life(node));
+        problems.extend(resume.map(|advice| roll.advice_to_resume(advice)));
         problems.extend(roll.advice_to_lagging_voters());
         problems.extend(roll.waits(&stranded));
         problems.extend(roll.absences());
@@ -281,6 +287,7 @@ impl StatusCollector {
             nodes: roll.nodes(),
             recovery: roll.recovery(),
             problems,
+            next_step: roll.next_step(&stranded, resume, has_log_without_margin),
             warnings: [
                 roll.sicknesses(State::Out, "out"),
                 roll.critical_racks(),

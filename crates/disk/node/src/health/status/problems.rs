@@ -6,7 +6,7 @@ use std::time::Duration;
 use kelpie_catalog::SHARDS;
 use kelpie_epoch::{Member, RackLoss, State};
 use kelpie_holder::Examples;
-use kelpie_membership::{Whereabouts, describe_sickness, tells_of_awaited_hosts};
+use kelpie_membership::{Awaited, Whereabouts, describe_sickness, tells_of_awaited_hosts};
 use kelpie_node_api::{Advice, DriveState};
 use kelpie_types::{COPIES, DiskId, NodeId, ObjectId};
 
@@ -51,7 +51,7 @@ impl RollCall<'_> {
         problems
     }
 
-    fn unconfirmed(&self) -> Option<String> {
+    pub fn unconfirmed(&self) -> Option<String> {
         let behind = self.awaited.as_ref()?.behind.iter().filter_map(|&voter| self.view.member(voter));
         if let Some(names) = name_some(behind) {
             return Some(format!(
@@ -93,7 +93,7 @@ impl RollCall<'_> {
                 names(&stranded.forks.others),
                 Advice::KeepHistory
             );
-        } else if stranded.has_lost_too_many && !self.may_only_be_late(stranded) {
+        } else if self.have_logs_lost_too_many(stranded) {
             problem += &format!(
                 ". Three or more keepers of some are silent or lost, so {}",
                 Advice::AcceptLostKeepers
@@ -102,11 +102,22 @@ impl RollCall<'_> {
         Some(problem)
     }
 
-    /// Whether the logs seem to have lost too many keepers only because some that are running count as silent.
-    fn may_only_be_late(&self, stranded: &Stranded) -> bool {
+    /// Not if they seem to have only because some keepers that are running count as silent.
+    fn have_logs_lost_too_many(&self, stranded: &Stranded) -> bool {
         let awaited = self.unheard().filter(|member| stranded.awaited.contains(&member.id));
         let (running, gone): (Vec<&Member>, Vec<_>) = awaited.partition(|it| self.running.contains(&it.id));
-        (!stranded.awaited.is_empty() && gone.is_empty()) || running.iter().any(|it| it.state == State::Up)
+        let may_only_be_late = (!stranded.awaited.is_empty() && gone.is_empty())
+            || running.iter().any(|it| it.state == State::Up);
+        stranded.has_lost_too_many && !may_only_be_late
+    }
+
+    /// Whether only accepting a loss would end the waits, if the missing hosts are gone.
+    pub fn is_beyond_removal(&self, stranded: &Stranded) -> bool {
+        let are_gone = |awaited: &Awaited| {
+            awaited.voters.is_empty() || self.missing_voters().any(|it| !self.running.contains(&it.id))
+        };
+        self.have_logs_lost_too_many(stranded)
+            || self.awaited.as_ref().is_some_and(|it| !it.can_be_removed && are_gone(it))
     }
 
     pub fn loss(&self) -> String {
@@ -211,22 +222,31 @@ impl RollCall<'_> {
         self.unheard().filter(move |_| is_lost)
     }
 
-    /// Voters that lack over a tenth of the hosts ask to be confirmed, but don't wait for hosts that a removal names. That
-    /// is advised only for as many as can be lost: more are far likelier to be booting.
-    fn removal_of_awaited_hosts(&self) -> Option<String> {
+    /// Voters that lack over a tenth of the hosts answer no takeover, so no keeper can say whom its logs wait for. They
+    /// don't wait for hosts that a removal names. That is advised only for as many as can be lost: more are far likelier
+    /// to be booting. It names those that are out too, since a log that has lost a keeper waits for every member.
+    fn awaited_hosts(&self) -> Option<String> {
         self.answers().find(|report| tells_of_awaited_hosts(&report.problems))?;
-        let is_missing =
-            |it: &&Member| it.state != State::Out && !self.running.contains(&it.id) && !self.is_emptied(it);
-        let missing = || self.unheard().filter(is_missing);
-        let hosts = BTreeSet::from_iter(missing().map(|member| &member.host)).len();
-        (1..COPIES).contains(&hosts).then(|| Advice::Remove { nodes: &as_arguments(missing()) }.to_string())
+        self.few_missing(self.missing().map(|it| it.id)).map(|_| as_arguments(self.missing()))
+    }
+
+    /// The arguments of the removal that would end the waits of the voters and of the logs.
+    pub fn to_remove(&self, stranded: &Stranded) -> String {
+        if let Some(nodes) = self.awaited_hosts() {
+            return nodes;
+        }
+        let missing = self.missing_voters().chain(self.missing_keepers(stranded));
+        let missing = missing.chain(self.missing_with_sole_voter());
+        as_arguments(missing.filter(|member| !self.running.contains(&member.id)))
     }
 
     /// Whom agreement waits for, and the one command that would end its wait and the logs' too.
     /// It names no node that is running, and an emptied one only if that can't be admitted otherwise.
     pub fn waits(&self, stranded: &Stranded) -> Vec<String> {
         if self.unconfirmed().is_some() {
-            return Vec::from_iter(self.removal_of_awaited_hosts());
+            return Vec::from_iter(
+                self.awaited_hosts().map(|nodes| Advice::Remove { nodes: &nodes }.to_string()),
+            );
         }
         if self.awaited.as_ref().is_some_and(|it| it.voters.is_empty() && !it.can_be_removed) {
             return vec![format!(
@@ -240,10 +260,7 @@ impl RollCall<'_> {
         let voters = name_some(self.missing_voters().chain(ailing.map(|(member, _)| member)));
         let is_beyond_removal =
             voters.is_some() && self.awaited.as_ref().is_some_and(|it| !it.can_be_removed);
-        let missing = self.missing_voters().chain(self.missing_keepers(stranded));
-        let missing = missing.chain(self.missing_with_sole_voter());
-        let missing = missing.filter(|member| !self.running.contains(&member.id));
-        let nodes = &as_arguments(missing);
+        let nodes = &self.to_remove(stranded);
         let remedy = if is_beyond_removal {
             Advice::AcceptLostVoters
         } else if self.missing_with_sole_voter().any(|member| self.is_emptied(member)) {

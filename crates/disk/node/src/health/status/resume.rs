@@ -32,15 +32,18 @@ impl RollCall<'_> {
         ))
     }
 
+    /// Those that are off, as far as anybody can tell.
+    pub fn missing(&self) -> impl Iterator<Item = &Member> {
+        self.unheard().filter(|it| !self.running.contains(&it.id) && !self.emptied.contains(&it.id))
+    }
+
     /// The way on that removes nobody, if something waits for a missing host and the command would change that.
-    pub fn advice_to_resume(
+    pub fn resume_that_helps(
         &self,
         stranded: &Stranded,
         waived_life: impl Fn(NodeId) -> Option<Life>,
-    ) -> Option<String> {
-        let missing =
-            self.unheard().filter(|it| !self.running.contains(&it.id) && !self.emptied.contains(&it.id));
-        let missing: Vec<_> = missing.collect();
+    ) -> Option<Advice<'static>> {
+        let missing: Vec<_> = self.missing().collect();
         let eligible = || self.answered().filter(|(_, report)| report.may_be_attested);
         let voters = || eligible().filter(|(member, _)| self.view.voters.contains(&member.id));
         let do_voters_wait = missing.iter().any(|member| self.is_awaited(member));
@@ -52,20 +55,19 @@ impl RollCall<'_> {
             (do_voters_wait && could_agree && voters().any(|(it, report)| lacks_it(it, report)))
                 || (do_logs_wait && eligible().any(|(it, report)| lacks_it(it, report)))
         };
-        let mut names: Vec<_> = missing.iter().map(|member| member.name.as_str()).collect();
+        if would_help(&|_, report| !report.is_attested) {
+            return Some(Advice::Resume);
+        }
+        let lacks_waiver = would_help(&|member, _| waived_life(member.id) != Some(member.life));
+        ((could_agree || !do_voters_wait) && lacks_waiver).then_some(Advice::ResumeWithoutMargin)
+    }
+
+    pub fn advice_to_resume(&self, advice: Advice) -> String {
+        let mut names: Vec<_> = self.missing().map(|member| member.name.as_str()).collect();
         names.sort_unstable();
         if names.len() > NAMES_MAX {
             names.splice(NAMES_MAX.., ["and more"]);
         }
-        let advice = if would_help(&|_, report| !report.is_attested) {
-            Advice::Resume
-        } else if (could_agree || !do_voters_wait)
-            && would_help(&|member, _| waived_life(member.id) != Some(member.life))
-        {
-            Advice::ResumeWithoutMargin
-        } else {
-            return None;
-        };
-        Some(format!("missing: {}. {advice}", names.join(", ")))
+        format!("missing: {}. {advice}", names.join(", "))
     }
 }
