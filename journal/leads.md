@@ -67,7 +67,7 @@ None of these was run to a result.
 
 - With striped disks, `unread_copies::a_removal_does_not_count_on_a_last_copy…` lists a disk as losing last copies where it should be unexamined. It and [some other scripts](disk-layout.md) run only with the old layout, and weren't traced.
 - After bug 3221's later folders were emptied and every disk deleted, 1,461 copies were still there four minutes later, and `check` called none leaked. That was one run of [an outside check](outside-layout-and-drivers.md).
-- On 83affd44, one run of that check's restore around a running node, with clients at the cut, emptied the survivor and ran `accept-loss`. The fork ended, but 85 s later health was still degraded, with 14 keeper seats waiting, so the run read nothing back. The machine was overloaded. Bug 3520's rule for newcomers wasn't ruled out.
+- A seat that a survivor had made on a restored keeper was never cleared, once the survivor was emptied ([bug 3601](bugs/3601-survivor-leaves-seats-waiting.md)). Restored keepers now give it none. Why adoption didn't clear it wasn't traced, so hosts that go back whole may still be left with one.
 - A gateway grew by 46 MB over 36,000 moves between threads, and was slowing.
 - Bug 2401's script of a resume that is cut short twice needed `accept-loss` in 2 of 8 other worlds. No write was lost.
 - Two spared keepers and a third that is down may hold a log up until that one returns or goes out (bug 3530).

@@ -719,7 +719,7 @@ Each bug that isn't fixed is among the [known issues](../../README.md#known-issu
 | [2863](2863-older-image-with-later-xml.md) | an older image was restored with the last save's XML, or after an edit that Kelpie advised | fixed |
 | [2864](2864-forced-attach-is-late.md) | a forced attach can take over 5 s on a fast network | fixed |
 | [2865](2865-removal-counts-on-a-drive-that-opens.md) | a removal counted on a torn drive that opened while it was examined | fixed |
-| [2866](2866-survivor-is-left-out-of-a-removal.md) | a survivor is left out of a removal, and refuses the era that follows | **open** |
+| [2866](2866-survivor-is-left-out-of-a-removal.md) | a survivor is left out of a removal, and refuses the era that follows | fixed |
 | [2870](2870-a-jammed-lane-gets-no-detour.md) | a migration's destination gets errors if its one link to the source loses large packets | fixed |
 | [2871](2871-a-relayed-gateway-loses-its-disks-when-marked-sick.md) | a gateway that is served by way of others loses its disks when it is marked sick | fixed |
 | [2872](2872-commands-miss-a-gateway-that-is-marked-down.md) | commands don't reach a gateway that is marked down and serves by way of one host | fixed |
@@ -745,9 +745,9 @@ Each bug that isn't fixed is among the [known issues](../../README.md#known-issu
 | [3220](3220-restore-leaves-former-hosts-out.md) | a restore leaves out the hosts that were removed or emptied since the backup | **open** |
 | [3221](3221-stray-brings-undone-disks-back.md) | after a restore, one later folder asks for a loss that brings undone disks back | **open** |
 | [3222](3222-start-without-an-anchor-accuses.md) | a start that can't use its anchor has the folder accused at the next boot | fixed |
-| [3223](3223-removal-refused-in-an-upgrade.md) | after a power cut in an upgrade, a host that is gone can't be removed | **open** |
+| [3223](3223-removal-refused-in-an-upgrade.md) | after a power cut in an upgrade, a host that is gone can't be removed | fixed |
 | [3224](3224-emptied-survivor-lets-ghosts-restart.md) | hosts that were given up restart beside a survivor's empty folder, and serve old data | fixed |
-| [3240](3240-advice-takes-two-removals.md) | after a power cut, the status names only one of two hosts that must be removed | **open** |
+| [3240](3240-advice-takes-two-removals.md) | after a power cut, the status names only one of two hosts that must be removed | fixed |
 | [3260](3260-no-removal-advised-under-the-rule-of-a-tenth.md) | after a power cut, the status advises no removal of a dead host that wasn't a voter | fixed |
 | [3270](3270-a-lost-call-fills-the-relay.md) | a lost call fills the only relay between two voters, and `confirm-voter` fails | fixed |
 | [3300](3300-a-full-btrfs-halts-nodes.md) | a full file system that copies on writing halts its node, at every start | fixed |
@@ -771,6 +771,7 @@ Each bug that isn't fixed is among the [known issues](../../README.md#known-issu
 | [3540](3540-lookup-waits-for-a-detour.md) | a takeover across a cut first waits 3 s to look the disk's name up | fixed |
 | [3541](3541-torn-overwrite-refuses-a-removal.md) | after a power cut during write-back, a harmless removal can be refused | fixed |
 | [3600](3600-survivor-points-restored-homes-away.md) | a node that runs on through a restore has restored homes drop their logs | fixed |
+| [3601](3601-survivor-leaves-seats-waiting.md) | after a restore around a running node, keeper seats wait and health stays degraded | fixed |
 | [3620](3620-a-new-address-leaves-a-node-down.md) | a running host whose address changes stays down | fixed |
 | [3621](3621-commands-miss-a-distant-writer.md) | commands never reach a writer whose answers take over half a second | fixed |
 | [3680](3680-a-log-off-the-grid-goes-one-commit-at-a-time.md) | a database's log off the 4 KiB grid goes one commit at a time, once its queue is deep | fixed |
