@@ -5,7 +5,7 @@ use std::path::{Path, PathBuf};
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use kelpie_bench::host::{self, Site, Statistics};
-use kelpie_bench::{Action, Contents, Mix, Overrides, Pace, Plan, Report, Uri};
+use kelpie_bench::{Action, Contents, Mix, Overrides, Pace, Plan, RateChange, Report, Uri};
 
 use crate::error::{Context, Error, Result};
 use crate::output::Output;
@@ -49,6 +49,9 @@ pub struct Bench {
     /// Open loop: this many reads and writes a second over all disks [default: closed loop]
     #[arg(long)]
     rate: Option<f64>,
+    /// Change the rate this long after measuring begins, as in 60s=5000; may be repeated
+    #[arg(long, value_name = "DURATION=RATE", requires = "rate", value_parser = rate_change)]
+    rate_from: Vec<RateChange>,
     /// Requests in flight on each disk [default: 16; with --rate, at most 128]
     #[arg(long)]
     depth: Option<usize>,
@@ -80,6 +83,12 @@ pub struct Bench {
     common: Common,
 }
 
+fn rate_change(text: &str) -> std::result::Result<RateChange, String> {
+    let (at, rate) = text.split_once('=').ok_or("expected DURATION=RATE, as in 60s=5000")?;
+    let at = at.parse::<Span>().map_err(|error| error.to_string())?.0;
+    Ok(RateChange { at, rate: rate.parse().map_err(|_| format!("{rate} is not a number"))? })
+}
+
 /// The flags of every load.
 #[derive(clap::Args)]
 struct Common {
@@ -95,6 +104,9 @@ struct Common {
     /// In an open loop, drop a request that falls due while its disk is at its depth, instead of queueing it
     #[arg(long)]
     drop_excess: bool,
+    /// Or queue it, unless its disk's queue is already this far behind
+    #[arg(long, value_name = "DURATION", conflicts_with = "drop_excess")]
+    backlog: Option<Span>,
     /// If a server hangs up, connect again and repeat what it had not answered, as a VM does
     #[arg(long)]
     reconnect: bool,
@@ -249,6 +261,7 @@ impl Bench {
                 storm_rate: None,
             },
             pace,
+            rate_changes: self.rate_from.clone(),
             depth: self.depth.unwrap_or(depth),
             skew: self.skew,
             contents: match (self.prefill, self.prefilled) {
@@ -331,6 +344,8 @@ impl Common {
             pace: Pace::Closed,
             depth: OPEN_LOOP_DEPTH,
             drops_excess: self.drop_excess,
+            backlog_max: self.backlog.map(|span| span.0),
+            rate_changes: Vec::new(),
             reconnects: self.reconnect,
             skew: 0.0,
             span: self.span.map(|size| size.0),

@@ -1,5 +1,6 @@
 //! When, and on which disk, an open loop's requests fall due: a Poisson process with bursts.
 
+use std::collections::VecDeque;
 use std::time::{Duration, Instant};
 
 use rand::rngs::SmallRng;
@@ -21,6 +22,10 @@ pub struct Arrivals {
     disks: WeightedIndex<f64>,
     burst_max: u32,
     gap_mean_seconds: f64,
+    /// Of the rates that it was made with.
+    multiple: f64,
+    /// The multiples that are yet to come, each with its time.
+    changes: VecDeque<(Instant, f64)>,
     next: Instant,
     end: Instant,
 }
@@ -33,13 +38,22 @@ pub fn disk_rates(rate: f64, disks: usize, skew: f64) -> Vec<f64> {
 }
 
 impl Arrivals {
-    pub fn new(rates: &[f64], burst_max: u32, during: std::ops::Range<Instant>, seed: u64) -> Self {
+    /// From the time of each of `changes`, the rates are that multiple of `rates`.
+    pub fn new(
+        rates: &[f64],
+        changes: VecDeque<(Instant, f64)>,
+        burst_max: u32,
+        during: std::ops::Range<Instant>,
+        seed: u64,
+    ) -> Self {
         let requests_mean = 1.0 + BURST_CHANCE * f64::from(burst_max - 1) / 2.0;
         let mut arrivals = Self {
             rng: SmallRng::seed_from_u64(seed),
             disks: WeightedIndex::new(rates).expect("every thread has a disk, and every disk a rate"),
             burst_max,
             gap_mean_seconds: requests_mean / rates.iter().sum::<f64>(),
+            multiple: 1.0,
+            changes,
             next: during.start,
             end: during.end,
         };
@@ -60,9 +74,17 @@ impl Arrivals {
     }
 
     fn advance(&mut self) {
-        let gap = self.gap_mean_seconds * self.rng.sample::<f64, _>(Exp1);
-        let left = self.end - self.next;
-        self.next += Duration::try_from_secs_f64(gap).map_or(left, |gap| gap.min(left));
+        loop {
+            let gap = self.gap_mean_seconds / self.multiple * self.rng.sample::<f64, _>(Exp1);
+            let left = self.end - self.next;
+            let due = self.next + Duration::try_from_secs_f64(gap).map_or(left, |gap| gap.min(left));
+            // The process has no memory, so a gap that reaches past a change can be drawn afresh from there.
+            let Some((at, multiple)) = self.changes.pop_front_if(|(at, _)| *at <= due) else {
+                self.next = due;
+                return;
+            };
+            (self.next, self.multiple) = (self.next.max(at), multiple);
+        }
     }
 }
 
@@ -71,10 +93,25 @@ mod tests {
     use super::*;
 
     #[test]
+    fn the_rate_changes_on_time_even_from_a_crawl() {
+        let start = Instant::now();
+        let at = |seconds| start + Duration::from_secs(seconds);
+        let changes = [(at(100), 1e6), (at(200), 3e6)].into();
+        let mut arrivals = Arrivals::new(&[1e-3], changes, 1, start..at(300), 1);
+        let mut counts = [0_u32; 3];
+        while let Some(arrival) = arrivals.take_due(at(300)) {
+            counts[(arrival.due - start).as_secs() as usize / 100] += arrival.requests;
+        }
+        for (count, expected) in counts.into_iter().zip([0, 100_000, 300_000]) {
+            assert!(count.abs_diff(expected) <= 2 + expected / 50, "{counts:?}");
+        }
+    }
+
+    #[test]
     fn each_disk_gets_its_rate_bursts_included() {
         let start = Instant::now();
         let end = start + Duration::from_secs(1000);
-        let mut arrivals = Arrivals::new(&disk_rates(1100.0, 3, 1.0), 32, start..end, 1);
+        let mut arrivals = Arrivals::new(&disk_rates(1100.0, 3, 1.0), VecDeque::new(), 32, start..end, 1);
         let (mut counts, mut largest) = ([0; 3], 0);
         while let Some(arrival) = arrivals.take_due(end) {
             counts[arrival.disk] += arrival.requests;

@@ -93,6 +93,15 @@ impl<'a> Disk<'a> {
         self.depth.saturating_sub(self.flights.len() + self.recorded_flushes.waiting()) as u32
     }
 
+    /// When the first of the requests that are waiting for room fell due.
+    pub fn oldest_unsent(&self) -> Option<Instant> {
+        match &self.demand {
+            Demand::Backlog(_, backlog) => backlog.front().copied(),
+            Demand::Replay(backlog) => backlog.front().map(|(due, _)| *due),
+            Demand::Until(..) | Demand::Count(..) => None,
+        }
+    }
+
     pub fn fall_due(&mut self, due: Instant, requests: u32) {
         if let Demand::Backlog(_, backlog) = &mut self.demand {
             backlog.extend((0..requests).map(|_| due));

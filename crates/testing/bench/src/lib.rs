@@ -33,7 +33,7 @@ use std::time::Duration;
 
 pub use ledger::Wrong;
 pub use mix::{Mix, Overrides, UnknownMix};
-pub use plan::{Action, Contents, Pace, Plan};
+pub use plan::{Action, Contents, Pace, Plan, RateChange};
 pub use report::{Interval, Mark, Phase, Report, Tick, Totals, WorstDisk};
 pub use run::run;
 pub use shell::output_of;

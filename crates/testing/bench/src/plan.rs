@@ -16,6 +16,10 @@ pub struct Plan {
     pub depth: usize,
     /// In an open loop, a request that falls due on a disk with that many is dropped, and doesn't wait.
     pub drops_excess: bool,
+    /// In an open loop, one is dropped if an earlier one of its disk has been waiting this long to be sent.
+    pub backlog_max: Option<Duration>,
+    /// In order of time. Each replaces the rate of [`Pace::Open`].
+    pub rate_changes: Vec<RateChange>,
     /// If a server hangs up, connect again and repeat what it had not answered.
     pub reconnects: bool,
     /// The Zipf exponent within a disk, for the mixes that are skewed.
@@ -90,6 +94,13 @@ pub struct Action {
     pub command: String,
 }
 
+/// A new rate, and how long after measuring begins it does.
+#[derive(Clone, Copy, Debug)]
+pub struct RateChange {
+    pub at: Duration,
+    pub rate: f64,
+}
+
 fn require(holds: bool, complaint: &'static str) -> Result<(), Error> {
     if holds { Ok(()) } else { Err(Error::Plan(complaint)) }
 }
@@ -138,11 +149,19 @@ impl Plan {
             require(is_plain, "a fixed number of requests can have no warm-up and no mark")?;
         }
         let is_open_loop = matches!(self.pace, Pace::Open { .. } | Pace::Host { .. });
-        require(is_open_loop || !self.drops_excess, "only an open loop has requests to drop")?;
+        let drops = self.drops_excess || self.backlog_max.is_some();
+        require(is_open_loop || !drops, "only an open loop has requests to drop")?;
+        let has_rate = matches!(self.pace, Pace::Open { .. });
+        require(has_rate || self.rate_changes.is_empty(), "only a load with a rate can change it")?;
+        let times = self.rate_changes.iter().map(|change| change.at).chain([self.duration]);
+        let is_in_order = self.rate_changes.is_empty() || times.is_sorted_by(|a, b| a < b);
+        require(is_in_order, "changes of rate must be in order of time, and within the run")?;
         let in_time = self.actions.iter().chain(&self.background).all(|action| action.at < self.duration);
         require(in_time, "a command is timed for after the end of the run")?;
         if let Pace::Open { rate, disk_skew, burst_max } = self.pace {
-            require((1e-3..=1e8).contains(&rate), "the rate must be between 0.001 and 100,000,000")?;
+            for rate in self.rate_changes.iter().map(|change| change.rate).chain([rate]) {
+                require((1e-3..=1e8).contains(&rate), "the rate must be between 0.001 and 100,000,000")?;
+            }
             require(exponent(disk_skew), "a skew must be between 0 and 10")?;
             require(burst_max > 0, "the largest burst must be at least 1")?;
         }

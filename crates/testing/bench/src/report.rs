@@ -50,6 +50,8 @@ pub struct Totals {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Interval {
     pub ios: u64,
+    #[serde(default)]
+    pub dropped: u64,
     pub durable_write: Waits,
     pub read: Waits,
 }
@@ -67,7 +69,7 @@ impl Totals {
 
 impl Default for Interval {
     fn default() -> Self {
-        Self { ios: 0, durable_write: Waits::coarse(), read: Waits::coarse() }
+        Self { ios: 0, dropped: 0, durable_write: Waits::coarse(), read: Waits::coarse() }
     }
 }
 
@@ -94,7 +96,7 @@ pub struct Phase {
     /// Reads and writes that were answered in the phase. Flushes are extra.
     pub ios: u64,
     pub bytes: u64,
-    /// Reads and writes that were never sent, since their disk was at its depth.
+    /// Reads and writes that were never sent, since their disk was at its depth, or too far behind.
     #[serde(default)]
     pub dropped: u64,
     /// Used by the watched processes.
@@ -213,6 +215,7 @@ impl Report {
         self.intervals.resize_with(self.intervals.len().max(intervals.len()), Interval::default);
         for (sum, interval) in self.intervals.iter_mut().zip(intervals) {
             sum.ios += interval.ios;
+            sum.dropped += interval.dropped;
             sum.durable_write.merge(&interval.durable_write);
             sum.read.merge(&interval.read);
         }

@@ -112,7 +112,10 @@ fn describe(plan: &Plan) -> String {
         Pace::Batch { requests } => {
             format!("{mix} on {disks}, {requests} requests each at depth {}", plan.depth)
         }
-        Pace::Open { rate, .. } => format!("{mix} on {disks}, open loop at {rate} I/Os a second"),
+        Pace::Open { rate, .. } => {
+            let changes = plan.rate_changes.iter().map(|it| format!(", {} from {:?}", it.rate, it.at));
+            format!("{mix} on {disks}, open loop at {rate} I/Os a second{}", changes.collect::<String>())
+        }
         Pace::Host { speed } => {
             format!("recorded guests on {disks}, at {speed} times their speed, seed {}", plan.seed)
         }
@@ -147,7 +150,9 @@ impl Run<'_> {
                 let all = disk_rates(rate, plan.uris.len(), disk_skew);
                 let rates: Vec<f64> = share.iter().map(|disk| all[disk.index]).collect();
                 let during = warm_up_start..window.end;
-                Schedule::Random(Arrivals::new(&rates, burst_max, during, !seed(share[0].index)))
+                let changes = plan.rate_changes.iter().map(|it| (window.start + it.at, it.rate / rate));
+                let seed = !seed(share[0].index);
+                Schedule::Random(Arrivals::new(&rates, changes.collect(), burst_max, during, seed))
             }
             Pace::Host { speed } => {
                 let replays = share.iter().map(|disk| Replay::planned(plan, disk.index, disk.bytes));

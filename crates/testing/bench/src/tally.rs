@@ -108,6 +108,7 @@ impl Tally {
     pub fn count_dropped(&mut self, due: Instant, requests: u32) {
         if due >= self.window.start {
             self.phases[self.side_at(due)].dropped += u64::from(requests);
+            self.interval_at(due).dropped += u64::from(requests);
         }
     }
 

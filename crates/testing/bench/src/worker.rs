@@ -48,8 +48,12 @@ impl Schedule {
     }
 
     /// Hands the next arrival to its disk, if it is due.
-    fn deliver(&mut self, now: Instant, disks: &mut [Disk], drops_excess: bool) -> Option<Delivery> {
-        let room = |disk: &Disk| if drops_excess { disk.room() } else { u32::MAX };
+    fn deliver(&mut self, now: Instant, disks: &mut [Disk], plan: &Plan) -> Option<Delivery> {
+        let room = |disk: &Disk| match disk.oldest_unsent().zip(plan.backlog_max) {
+            Some((due, backlog_max)) if now - due >= backlog_max => 0,
+            _ if plan.drops_excess => disk.room(),
+            _ => u32::MAX,
+        };
         match self {
             Self::None => None,
             Self::Random(arrivals) => {
@@ -157,7 +161,7 @@ impl<'a> Worker<'a> {
             self.heard = now;
         }
         while let Some(Delivery { due, place, dropped }) =
-            self.schedule.deliver(now, &mut self.disks, self.plan.drops_excess)
+            self.schedule.deliver(now, &mut self.disks, self.plan)
         {
             self.tally.count_dropped(due, dropped);
             self.tally.count_lag(due, Instant::now());

@@ -35,6 +35,8 @@ async fn with_host_at(socket: &Path, test: impl AsyncFnOnce(Vec<Rc<RamDisk>>, Pl
         pace: Pace::Host { speed: 1.0 },
         depth: 128,
         drops_excess: false,
+        backlog_max: None,
+        rate_changes: Vec::new(),
         reconnects: false,
         skew: 0.0,
         span: Some(SIZE),

@@ -37,6 +37,8 @@ async fn with_both_servers(test: impl AsyncFnOnce(Rc<RamDisk>, Plan, Plan)) {
         pace: OPEN,
         depth: 16,
         drops_excess: false,
+        backlog_max: None,
+        rate_changes: Vec::new(),
         reconnects: false,
         skew: 1.1,
         span: None,
@@ -281,6 +283,28 @@ async fn requests_beyond_a_stalled_disks_depth_can_be_dropped() {
         let (report, ()) = tokio::join!(run(Plan { drops_excess: true, ..plan }), stall);
         assert_eq!((report.void, report.totals.ios), (None, 16));
         assert!(report.before.dropped.abs_diff(offered - 16) < offered / 10, "{}", report.before.dropped);
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn a_stalled_disk_queues_only_as_much_as_its_backlog_allows() {
+    with_server(async |disk, plan| {
+        let plan = Plan { uris: plan.uris[..1].into(), mix: Mix::Read, ..plan };
+        let offered = run(plan.clone()).await.totals.ios;
+        let calls_before = disk.calls().len();
+        disk.hold(EVERYWHERE);
+        let stall = async {
+            disk.until_calls(|calls| calls.len() > calls_before).await;
+            tokio::time::sleep(Duration::from_millis(1500)).await;
+            disk.hold(0..0);
+        };
+        let backlog_max = Some(plan.duration / 4);
+        let (report, ()) = tokio::join!(run(Plan { backlog_max, ..plan }), stall);
+        assert_eq!(report.void, None);
+        assert!((17..offered / 2).contains(&report.totals.ios), "{} of {offered}", report.totals.ios);
+        let dropped = report.intervals.iter().map(|interval| interval.dropped).sum::<u64>();
+        assert!(dropped == report.before.dropped && dropped > offered / 3, "{dropped} of {offered}");
     })
     .await;
 }
