@@ -207,6 +207,7 @@ Each has the problem, the options and their figures, what was chosen, and what w
 | Measurements | |
 |---|---|
 | [worst-day](worst-day.md) | a freeze, a lost host, a cut rack and a power cut on 10, 15 and 150 machines |
+| [fleet-at-its-size](fleet-at-its-size.md) | 600 nodes, 40,000 large disks and 2 million I/Os a second, and where the time goes |
 | [earlier-scale](earlier-scale.md) | storms, crowds and fleets at earlier commits |
 | [scale](scale.md) | bottlenecks met on separate machines, and the figures that took one-off tools |
 | [separate-machines](separate-machines.md) | a host's peak on a dozen small machines, and a limit that choked the keepers |
