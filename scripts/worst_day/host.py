@@ -27,7 +27,8 @@ FLEET = Path(__file__).resolve().parent.parent / "fleet"
 SKEW = 0.7
 # A guest that is this far behind stops asking for more. What it would have asked for is counted.
 BACKLOG = "2s"
-PATIENCE = "180s"
+# Longer than a return from the power cut should take. The guests of a host that stays away wait so long.
+PATIENCE = "150s"
 # For a load that is begun again to open its disks.
 OPENING_SECONDS = 20
 TICKS_PER_SECOND = 10

@@ -6,9 +6,10 @@ import time
 from argparse import Namespace
 from concurrent.futures import ThreadPoolExecutor
 
-from comparison.machine import Json, sleep_until
+from comparison.machine import Counters, Json, growth, sleep_until
 
-from .timetable import time_of
+from .summary import spread
+from .timetable import INTERVAL, time_of
 
 POLL_SECONDS = 2
 COMMAND_SECONDS_MAX = 60
@@ -16,6 +17,17 @@ COMMAND_SECONDS_MAX = 60
 REMOVE_AFTER, RESUME_AFTER = 40, 15
 RESUME_PAUSE = 10
 SHOWN_MAX = 600
+
+
+def traffic(status: Json) -> dict[str, Counters]:
+    """By each node's life, since its counts begin with that."""
+    found = {}
+    for node in status["nodes"]:
+        if node.get("reporting"):
+            kinds = node["traffic"]["reads"], node["traffic"]["writes"]
+            ios, micros = sum(sum(kind["buckets"]) for kind in kinds), sum(kind["total_micros"] for kind in kinds)
+            found[node["life"]] = {"ios": ios, "waited": micros / 1000, "errors": node["traffic"]["errors"]}
+    return found
 
 
 class Operator:
@@ -41,8 +53,19 @@ class Operator:
         said = " ".join((output + errors).split())[:SHOWN_MAX]
         self.say(f"`{' '.join(words)}` exits {status} after {time.time() - began:.1f} s: {said}")
 
+    def tell_traffic(self, earlier: Json, seconds: float) -> None:
+        """So that a run which isn't holding its rate can be seen, and ended."""
+        before, after = traffic(earlier), traffic(self.status)
+        changes = [growth(before[life], after[life]) for life in before.keys() & after.keys()]
+        ios, waited, errors = (sum(change[name] for change in changes) for name in ("ios", "waited", "errors"))
+        means = spread(change["waited"] / change["ios"] for change in changes if change["ios"])
+        self.say(
+            f"{len(changes)} nodes serve {ios / seconds:,.0f} a second, with {errors:.0f} errors; "
+            f"mean wait {waited / max(1, ios):.1f} ms, and nodes' (half; 90%; last) {means}"
+        )
+
     def watch(self) -> None:
-        last = None
+        last, told, told_at = None, self.status, time.time()
         while (began := time.time()) < self.end:
             _, output, errors = self.command("status", "--json")
             silent: Json = {"health": "silent", "epoch": 0, "nodes": [], "problems": [errors.strip()]}
@@ -54,6 +77,9 @@ class Operator:
             if line != last:
                 self.say(f"({time.time() - began:.1f} s) {line}")
             last = line
+            if (seconds := time.time() - told_at) >= INTERVAL:
+                self.tell_traffic(told, seconds)
+                told, told_at = status, told_at + seconds
             sleep_until(began + POLL_SECONDS)
 
     def act(self) -> None:

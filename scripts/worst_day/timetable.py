@@ -11,7 +11,7 @@ FAULTS = ("freeze", "destroy", "rack", "power")
 FOR_GOOD = ("destroy", "power")
 # All guests starting in one second would be a fault of its own.
 WHOLE_DAY = (
-    "rise:10:0.25,rise:10:0.5,rise:20:0.75,steady:300,freeze:70,destroy:80,rack:90,power:150,overload:40:1.5,calm:20"
+    "rise:10:0.25,rise:10:0.5,rise:10:0.75,steady:300,freeze:70,destroy:80,rack:70,power:120,overload:30:1.5,calm:10"
 )
 
 
