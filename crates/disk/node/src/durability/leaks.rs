@@ -20,7 +20,8 @@ use crate::wiring::context::Context;
 use crate::wiring::holder_thread::HolderThread;
 
 const COPIES_PER_CALL: usize = 512;
-const NODES_AT_ONCE: usize = 64;
+/// Each node has one call at a time, so a whole fleet may search together, as a small cluster does.
+const NODES_AT_ONCE: usize = 1024;
 const SEARCH_TIMEOUT: Duration = Duration::from_secs(300);
 const SILENCE: Duration = Duration::from_secs(2);
 

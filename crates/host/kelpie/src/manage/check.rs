@@ -16,7 +16,8 @@ use crate::units::{Size, count};
 /// Many disks mean many hosts to share the reading, and mostly waiting for round trips.
 const DISKS_PER_WORKER: usize = 100;
 const WORKERS_MIN: usize = 4;
-const WORKERS_MAX: usize = 64;
+/// Each has a connection, and two checks at once must fit within the 512 that a node allows.
+const WORKERS_MAX: usize = 240;
 const FINDINGS_MAX: usize = 200;
 /// Where no bar can be drawn, as in a log, there is a line this often.
 const PROGRESS_INTERVAL: Duration = Duration::from_secs(60);
