@@ -149,6 +149,7 @@ Each has the problem, the options and their figures, what was chosen, and what w
 | [backups](backups.md) | chains of increments, resuming, and pruning without a lock |
 | [one-disks-backups](one-disks-backups.md) | finding one disk's backups among many, and backing a snapshot up |
 | [encrypted-backups](encrypted-backups.md) | what is encrypted and what is signed, and keys that change |
+| [schedules](schedules.md) | a runner with no state, and expiry that no one clock decides |
 | [pruning on proof](pruning-on-proof.md) | why a prune trusts no listing, name or clock, and the seeded test of that |
 | [mirrors](mirrors.md) | a copy at a second site that is always whole |
 | [snapshot-diff](snapshot-diff.md) | changed ranges from the inodes and the holders' block maps |

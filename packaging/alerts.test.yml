@@ -27,3 +27,18 @@ tests:
           - exp_labels: {instance: full, severity: warning}
             exp_annotations:
               summary: "The data directory of full is nearly full, and writes stop when it is. Free space there."
+  - name: a backup's age alerts, also if its runner has died
+    interval: 1m
+    input_series:
+      - {series: 'kelpie_schedule_oldest_backup_timestamp_seconds{schedule="dead"}', values: 0x200}
+      - {series: 'kelpie_schedule_period_seconds{schedule="dead"}', values: 3600x200}
+      - {series: 'kelpie_schedule_oldest_backup_timestamp_seconds{schedule="alive"}', values: 0+60x200}
+      - {series: 'kelpie_schedule_period_seconds{schedule="alive"}', values: 3600x200}
+    alert_rule_test:
+      - {alertname: KelpieBackupOverdue, eval_time: 2h, exp_alerts: []}
+      - alertname: KelpieBackupOverdue
+        eval_time: 3h
+        exp_alerts:
+          - exp_labels: {schedule: dead, severity: critical}
+            exp_annotations:
+              summary: "A disk of the schedule dead has missed a whole period. See the log of kelpie schedule run."

@@ -86,3 +86,15 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "Nodes disagree on the epoch. The network may be partitioned."
+      - alert: KelpieBackupOverdue
+        expr: time() - kelpie_schedule_oldest_backup_timestamp_seconds > 2 * kelpie_schedule_period_seconds
+        for: 15m
+        labels: {severity: critical}
+        annotations:
+          summary: "A disk of the schedule {{ $labels.schedule }} has missed a whole period. See the log of kelpie schedule run."
+      - alert: KelpieScheduleFailing
+        expr: kelpie_schedule_failing_disks > 0
+        for: 2h
+        labels: {severity: warning}
+        annotations:
+          summary: "Runs of the schedule {{ $labels.schedule }} keep failing. See the log of kelpie schedule run."

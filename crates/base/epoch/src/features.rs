@@ -31,6 +31,8 @@ pub enum Feature {
     SnapshotGroups,
     /// Protected disks, and the trash.
     WayBack,
+    /// The catalog's table of schedules.
+    Schedules,
     /// Disks whose ids say that they are striped, and the catalog's record that hands such an id out.
     StripedDisks,
     /// Every keeper that may have been restored asks a writer's other keepers before it gives up a log.
@@ -51,6 +53,7 @@ impl Feature {
             Self::BlockRuns => 12,
             Self::StampedSegments => 12,
             Self::Provisioning => 12,
+            Self::Schedules => 12,
             Self::Machines | Self::Devices => 12,
             Self::StripedDisks => 12,
             Self::WaryKeepers => 12,

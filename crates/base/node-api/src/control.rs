@@ -368,6 +368,10 @@ pub enum Refusal {
     InTrash,
     #[error("no such disk is in the trash; `kelpie disk list --trash` shows them all")]
     NotInTrash,
+    #[error("there is no such schedule; `kelpie schedule list` shows them all")]
+    NoSuchSchedule,
+    #[error("no such schedule can be made: {why}")]
+    BadSchedule { why: String },
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema, thiserror::Error)]
@@ -489,6 +493,9 @@ pub trait Control: 'static {
     async fn refresh_tokens(&self) -> Result<u64, Error>;
     /// The tokens that this node knows, as soon as its epoch isn't the one given.
     async fn tokens_after(&self, epoch: Option<u64>) -> crate::TokenList;
+
+    async fn schedules(&self) -> Result<crate::Schedules, Error>;
+    async fn change_schedule(&self, order: crate::ScheduleOrder) -> Result<(), Error>;
 
     /// Sorted by name.
     async fn disks(&self) -> Result<Vec<DiskSummary>, Error>;

@@ -21,6 +21,7 @@ mod names;
 mod next_step;
 mod reports;
 mod reservation;
+mod schedules;
 mod shares;
 mod space;
 mod stakes;
@@ -54,6 +55,9 @@ pub use reservation::{
     Elsewhere, Grant, GuestSocket, Leaving, Listeners, Listening, Machine, OutagePolicy, Protocol,
     RelayFault, ReservationCommand, ReservationInfo, ReservedExport, ReservedNode, SOCKET_SUFFIX,
     SocketExport, Token, is_for_socket, is_reserved, loggable, name_at,
+};
+pub use schedules::{
+    KeepRule, SCHEDULE_LABEL, Schedule, ScheduleCommand, ScheduleOrder, Schedules, VM_LABEL,
 };
 pub use shares::{Share, Shares, Tenant};
 pub use space::Space;

@@ -10,6 +10,7 @@ mod groups;
 mod messages;
 mod owner;
 mod rename;
+mod schedules;
 mod shard;
 
 use std::cell::RefCell;

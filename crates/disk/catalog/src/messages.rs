@@ -4,7 +4,9 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
 use kelpie_log::Claim;
-use kelpie_node_api::{DiskFilter, DiskSummary, Error, Labels, Parent, check_name, check_new_labels};
+use kelpie_node_api::{
+    DiskFilter, DiskSummary, Error, Labels, Parent, ScheduleOrder, Schedules, check_name, check_new_labels,
+};
 use kelpie_peers::{Call, Handling, Kind};
 use kelpie_types::{Branch, DiskId, DiskLayout, LogId, Position, codec};
 use serde::{Deserialize, Serialize};
@@ -49,6 +51,7 @@ impl Call for Request {
             Some(Change::Group(GroupChange::Commit { group, disks, .. })) => {
                 disks.first() == Some(&group.leader)
             }
+            Some(Change::Schedule { order, .. }) => order.command.check().is_ok(),
             _ => true,
         };
         is_valid && codec::size(&self.query) <= QUERY_SIZE_MAX
@@ -82,6 +85,7 @@ pub(crate) enum Query {
     /// The disks that may have a snapshot with all these labels, of all or only of one.
     MayHaveSnapshots(Vec<Term>, Option<DiskId>),
     IsProtected(DiskId),
+    Schedules,
 }
 
 impl Query {
@@ -236,6 +240,12 @@ pub(crate) enum Change {
         id: u64,
         millis: u64,
     },
+    /// `room` is how large all schedules may be.
+    Schedule {
+        order: Box<ScheduleOrder>,
+        ticket: u64,
+        room: u64,
+    },
 }
 
 impl Change {
@@ -250,6 +260,7 @@ impl Change {
                 Claim::Grow
             }
             Self::Refuse { .. }
+            | Self::Schedule { .. }
             | Self::Relist { .. }
             | Self::RelistWithSnapshots { .. }
             | Self::Group(GroupChange::Refuse(_))
@@ -348,6 +359,8 @@ pub(crate) enum Answer {
     Group(GroupFate),
     IsProtected(bool),
     LastStretch(u64),
+    Schedules(Schedules),
+    Scheduled(Result<(), Error>),
 }
 
 /// What a name stands for.

@@ -142,6 +142,14 @@ impl Control for Node {
         self.parts.disks.snapshots(name).await
     }
 
+    async fn schedules(&self) -> Result<kelpie_node_api::Schedules, Error> {
+        self.parts.disks.schedules().await
+    }
+
+    async fn change_schedule(&self, order: kelpie_node_api::ScheduleOrder) -> Result<(), Error> {
+        self.parts.disks.change_schedule(order).await
+    }
+
     async fn find_snapshots(&self, filter: &SnapshotFilter) -> Result<Vec<FoundSnapshot>, Error> {
         self.parts.disks.find_snapshots(filter).await
     }

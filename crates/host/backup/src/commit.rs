@@ -12,7 +12,7 @@ use bytes::Bytes;
 
 use crate::Repository;
 use crate::error::{Error, Result};
-use crate::format::{Backup, Contents, File, Id, Increment, Index, spare_name};
+use crate::format::{Backup, Contents, DATA, File, Id, Increment, Index, spare_name};
 
 impl Repository {
     pub(crate) async fn announce(&self, id: Id, increment: &Increment, index: &Index) -> Result {
@@ -55,6 +55,38 @@ impl Repository {
         }
         self.unname(backup).await?;
         Err(Error::Superseded)
+    }
+
+    pub(crate) async fn has_succeeded(&self, name: &str) -> Result<bool> {
+        let Some(backup) = self.manifest(name).await? else { return Ok(false) };
+        Ok(self.outcome(backup.id()).await?.is_some() && self.is_unpruned(backup.id()).await?)
+    }
+
+    /// Says whether the name is a backup's that has succeeded. If its command died between its manifest and its outcome,
+    /// or a prune's between its tombstone and its manifest, this takes the step that was left.
+    pub(crate) async fn settle(&self, name: &str) -> Result<bool> {
+        let Some(backup) = self.manifest(name).await? else { return Ok(false) };
+        if !self.is_unpruned(backup.id()).await? {
+            return self.unname(&backup).await.map(|()| false);
+        }
+        if self.outcome(backup.id()).await?.is_some() {
+            return Ok(true);
+        }
+        match self.commit(&backup).await {
+            Err(Error::Superseded) => Ok(false),
+            outcome => outcome.map(|()| true),
+        }
+    }
+
+    /// Deletes what a run went on sending after its increment had been given up and freed. Nothing leads to those files.
+    pub(crate) async fn clear_if_forgotten(&self, id: Id) -> Result {
+        if self.exists(File::Increment(id)).await? || self.exists(File::Index(id)).await? {
+            return Ok(());
+        }
+        for file in self.list(&format!("{DATA}/{id}")).await?.keys() {
+            self.delete(file).await?;
+        }
+        self.in_directory(move |root| crate::directory::clear_away(root, id)).await.map(drop)
     }
 
     /// Gives a backup its manifest back, unless it has been pruned. If its name has been taken, it gets another.

@@ -20,7 +20,7 @@ use serde::Serialize;
 use crate::disks::{Disk, PackReader, Snapshots};
 use crate::error::{Error, Result};
 use crate::format::{
-    BLOCK, Backup, BackupOrigin, DiskKey, File, Id, Increment, Index, Lengths, Manifest, Runs, Settings,
+    BLOCK, Backup, BackupOrigin, DiskKey, File, Id, Increment, Index, Lengths, Manifest, Run, Runs, Settings,
     Source, count_blocks,
 };
 use crate::inspection::Inspection;
@@ -53,6 +53,9 @@ pub struct Creation<'a> {
     pub trusts_store: bool,
     /// Otherwise this is told how much of them has been read.
     pub checking: Progress<'a>,
+    pub(crate) run: Option<Run>,
+    /// A chain of this many increments is followed by a full backup.
+    pub(crate) depth_max: u64,
 }
 
 /// An earlier run's snapshot, and the increment that is a copy of it.
@@ -73,6 +76,8 @@ impl<'a> Creation<'a> {
             has_snapshot: Cell::new(false),
             trusts_store: false,
             checking: &|_, _| {},
+            run: None,
+            depth_max: u64::MAX,
         }
     }
 
@@ -112,6 +117,7 @@ impl<'a> Creation<'a> {
         if !is_full {
             self.check_key(&copied, &records)?;
         }
+        let is_full = is_full || copied.first().is_some_and(|(_, newest)| newest.depth >= self.depth_max);
         if repository.looks_new().await? {
             if let Some(used) = earlier.first() {
                 let snapshot = format!("{}@{}", self.disk, used.snapshot.name);
@@ -173,7 +179,11 @@ impl<'a> Creation<'a> {
         let packs = index.packs().into_iter().enumerate().collect();
         self.send_packs(disk, &taken, id, packs, Lengths::new()).await?;
         if let Err(error) = Box::pin(self.check_is_stored(id)).await {
-            return Err(if repository.is_unpruned(id).await? { error } else { Error::Superseded });
+            if repository.is_unpruned(id).await? {
+                return Err(error);
+            }
+            repository.clear_if_forgotten(id).await?;
+            return Err(Error::Superseded);
         }
 
         let manifest = Manifest {
@@ -190,9 +200,15 @@ impl<'a> Creation<'a> {
             .zip(taken.position)
             .map(|(history_id, position)| BackupOrigin { history_id, position });
         let follows = Some(copied.iter().map(|(it, _)| it.id).collect());
-        let mut backup = Backup { manifest, origin, follows, signature: None, first_name: None };
+        let mut backup =
+            Backup { manifest, origin, follows, signature: None, first_name: None, run: self.run };
         backup.signature = repository.key.as_ref().map(|key| key.sign(&backup.signed_part()));
-        repository.commit(&backup).await?;
+        if let Err(error) = repository.commit(&backup).await {
+            if matches!(error, Error::Superseded) {
+                repository.clear_if_forgotten(id).await?;
+            }
+            return Err(error);
+        }
         if let Err(error) = Box::pin(self.abandon_outdated(&records, &snapshots, given)).await {
             notes.push(format!("What an interrupted backup sent is left for the next to give up: {error}"));
         }

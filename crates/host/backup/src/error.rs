@@ -64,6 +64,22 @@ pub enum Error {
          there, and the next transfer sends everything to a new mirror"
     )]
     MirrorLostMap(String),
+    #[error(
+        "this schedule has used {url}, but nothing is there now; mount it, or if it was emptied on purpose, back any disk \
+         up there with `kelpie backup create`"
+    )]
+    ScheduleLostStore { url: String },
+    #[error(
+        "{disk} has backups with the key {needed}, which this runner lacks. Give it that --key-file, or to change keys, \
+         give it the new one and that as --old-key-file"
+    )]
+    RunnerHasOtherKey { disk: String, needed: String },
+    #[error("the schedule has been changed or removed, so nothing was expired by its old rules")]
+    ScheduleChanged,
+    #[error("the VM's disks have changed, and will be listed again")]
+    VmChanged,
+    #[error("{0}")]
+    DamagedBackups(String),
     #[error("a prune or another backup of this disk came in between")]
     Superseded,
     #[error("the node's reply does not fit the request; are both the same version?")]

@@ -296,6 +296,21 @@ pub struct Backup {
     /// The name that it was made with, if a prune has had to give it its spare one.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub(crate) first_name: Option<String>,
+    /// Set if a schedule made it.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub(crate) run: Option<Run>,
+}
+
+/// What the snapshots and backups that a schedule takes of a VM at one instant have in common.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Run {
+    /// Its id.
+    pub schedule: u64,
+    /// When its period began, in seconds since 1970 by the runner's clock.
+    pub period: u64,
+    /// How many periods have had a run of the VM.
+    pub serial: u64,
+    pub disks: u64,
 }
 
 /// Says that a key's holder wrote something.
@@ -373,8 +388,8 @@ impl Settings {
         let Limits { iops, bytes_per_second, burst_seconds } = disk.limits;
         let waits_in_outage = disk.outage == OutagePolicy::Wait;
         let mut labels = disk.labels.clone();
-        // A restore couldn't set it.
-        labels.remove(DELETED_LABEL);
+        // A restore couldn't set those.
+        labels.retain(|key, _| !key.starts_with(DELETED_LABEL));
         Self { iops, bytes_per_second, burst_seconds, waits_in_outage, labels }
     }
 

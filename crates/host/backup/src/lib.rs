@@ -22,6 +22,7 @@ mod prune;
 mod repository;
 mod restore;
 mod retention;
+pub mod schedule;
 mod survey;
 #[cfg(test)]
 mod tests;
@@ -32,7 +33,7 @@ pub use create::{Created, Creation};
 pub use encryption::{Key, MalformedKey};
 pub use error::Error;
 pub use format::{Backup, Manifest, Settings};
-pub use location::S3Access;
+pub use location::{S3Access, check_url};
 pub use mirror::{COPY_PREFIX, Mirrored, Mirroring, promote};
 pub use prune::{Pruned, Pruning, Selection};
 pub use repository::{Listing, Repository};

@@ -23,7 +23,7 @@ pub const S3_TIMEOUT: Duration = Duration::from_secs(300);
 pub const S3_RETRY_TIMEOUT: Duration = Duration::from_secs(240);
 
 /// How to reach S3. It has no `Debug`, so that it can't end up in a log.
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub struct S3Access {
     pub key_id: Option<String>,
     pub secret_key: Option<String>,
@@ -41,30 +41,46 @@ pub struct Location {
     pub bucket: Option<Bucket>,
 }
 
+enum Place {
+    Directory(PathBuf),
+    Bucket(String, Path),
+}
+
+/// It touches nothing.
+pub fn check_url(text: &str) -> Result {
+    parse_url(text).map(drop)
+}
+
+fn parse_url(text: &str) -> Result<Place> {
+    let bad = |why: &str| Error::BadUrl { url: text.into(), why: why.into() };
+    let url = Url::parse(text).map_err(|error| bad(&error.to_string()))?;
+    if !url.username().is_empty() || url.password().is_some() {
+        let why = "credentials belong in the environment".into();
+        return Err(Error::BadUrl { url: format!("{}://...@...", url.scheme()), why });
+    }
+    if url.query().or(url.fragment()).is_some() {
+        return Err(bad("it has a ? or a #"));
+    }
+    match url.scheme() {
+        // The parser would take `file:backups` for `/backups`.
+        "file" => match url.to_file_path().ok().filter(|_| text.starts_with("file:/")) {
+            Some(path) => Ok(Place::Directory(path)),
+            None => Err(bad("its path is not absolute")),
+        },
+        "s3" => {
+            let bucket = url.host_str().filter(|it| is_plain(it)).ok_or_else(|| bad("it names no bucket"))?;
+            let prefix = Path::from_url_path(url.path()).map_err(|error| bad(&error.to_string()))?;
+            Ok(Place::Bucket(bucket.into(), prefix))
+        }
+        _ => Err(bad("its scheme is unknown")),
+    }
+}
+
 impl Location {
     pub fn open(text: &str, s3: S3Access, may_create: bool) -> Result<Self> {
-        let bad = |why: &str| Error::BadUrl { url: text.into(), why: why.into() };
-        let url = Url::parse(text).map_err(|error| bad(&error.to_string()))?;
-        if !url.username().is_empty() || url.password().is_some() {
-            let why = "credentials belong in the environment".into();
-            return Err(Error::BadUrl { url: format!("{}://...@...", url.scheme()), why });
-        }
-        if url.query().or(url.fragment()).is_some() {
-            return Err(bad("it has a ? or a #"));
-        }
-        match url.scheme() {
-            // The parser would take `file:backups` for `/backups`.
-            "file" => match url.to_file_path().ok().filter(|_| text.starts_with("file:/")) {
-                Some(path) => Self::in_directory(path, may_create),
-                None => Err(bad("its path is not absolute")),
-            },
-            "s3" => {
-                let bucket =
-                    url.host_str().filter(|it| is_plain(it)).ok_or_else(|| bad("it names no bucket"))?;
-                let prefix = Path::from_url_path(url.path()).map_err(|error| bad(&error.to_string()))?;
-                Self::in_bucket(bucket, prefix, s3)
-            }
-            _ => Err(bad("its scheme is unknown")),
+        match parse_url(text)? {
+            Place::Directory(path) => Self::in_directory(path, may_create),
+            Place::Bucket(bucket, prefix) => Self::in_bucket(&bucket, prefix, s3),
         }
     }
 

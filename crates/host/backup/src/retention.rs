@@ -6,7 +6,6 @@ use crate::Repository;
 use crate::chain::Plan;
 use crate::error::Result;
 use crate::format::{Backup, File, Id};
-use crate::history::History;
 use crate::inspection::{Flaws, Inspection};
 use crate::survey::Survey;
 
@@ -22,23 +21,19 @@ pub struct Retention<'a> {
 }
 
 impl<'a> Retention<'a> {
+    pub fn new(repository: &'a Repository) -> Self {
+        let inspection = Inspection::keyless(repository);
+        Self { repository, inspection, counted: BTreeMap::new(), outdated: Vec::new(), damage: Vec::new() }
+    }
+
     pub async fn decide(repository: &'a Repository, survey: &Survey, keep: usize) -> Result<Self> {
-        let parents =
-            survey.increments.iter().filter_map(|(&id, it)| Some((id, it.record.as_ref()?.parent?)));
-        let history = History::of(&survey.backups, parents);
+        let history = survey.history();
         let backups: BTreeMap<_, _> = survey.backups.iter().map(|it| (it.id(), it)).collect();
         // Names only group the work, so that one disk's indexes are in memory at a time.
         let mut by_disk = Vec::from_iter(&survey.backups);
         by_disk.sort_by_key(|&it| std::cmp::Reverse(&it.manifest.disk));
 
-        let inspection = Inspection::keyless(repository);
-        let mut this = Self {
-            repository,
-            inspection,
-            counted: BTreeMap::new(),
-            outdated: Vec::new(),
-            damage: Vec::new(),
-        };
+        let mut this = Self::new(repository);
         let (mut followers_of, mut disk) = (BTreeMap::<Id, BTreeMap<Id, &Backup>>::new(), "");
         for id in history.oldest_first(by_disk).into_iter().rev() {
             let mut followers = followers_of.remove(&id).unwrap_or_default();
@@ -63,8 +58,12 @@ impl<'a> Retention<'a> {
         Ok(this)
     }
 
+    pub fn is_counted(&self, backup: &Backup) -> bool {
+        self.counted.contains_key(&backup.id())
+    }
+
     /// Counts a backup if it is there to stay, and has every file at its right length.
-    async fn count(&mut self, backup: &Backup) -> Result<bool> {
+    pub async fn count(&mut self, backup: &Backup) -> Result<bool> {
         let id = backup.id();
         // A manifest is written before its backup has succeeded, and is taken back if that fails.
         let has_succeeded = backup.follows.is_none() || self.repository.outcome(id).await?.is_some();
@@ -83,7 +82,7 @@ impl<'a> Retention<'a> {
 
     /// Leaves counted only those `followers` that restore if `old` does. A pack that both need spoils both or neither,
     /// so only the others are read.
-    async fn compare(&mut self, old: &Backup, followers: impl Iterator<Item = &Backup>) -> Result {
+    pub async fn compare(&mut self, old: &Backup, followers: impl Iterator<Item = &Backup>) -> Result {
         let shared = match self.inspection.plan(old.id()).await {
             Ok(plan) => plan,
             Err(error) => self.repository.blame_file(error).await.map(|_| Plan::new())?,

@@ -10,6 +10,7 @@ use futures::{StreamExt, TryStreamExt, stream};
 
 use crate::error::{Error, Result};
 use crate::format::{BY_ID, BY_NAME, Backup, DATA, DiskKey, File, Id, Increment, TOMBSTONES, spare_name};
+use crate::history::History;
 use crate::repository::sort_oldest_first;
 use crate::{Repository, SMALL_FILES_AT_ONCE};
 
@@ -50,6 +51,11 @@ impl Survey {
         let has_files = move |id: &Id, it: &Found| it.record.is_some() || with_data.contains(id);
         let unfinished = move |(id, it): &(&Id, &Found)| it.state == State::Unfinished && has_files(id, it);
         self.increments.iter().filter(unfinished).map(|(&id, _)| id)
+    }
+
+    pub fn history(&self) -> History {
+        let parents = self.increments.iter().filter_map(|(&id, it)| Some((id, it.record.as_ref()?.parent?)));
+        History::of(&self.backups, parents)
     }
 
     pub fn is_conclusive(&self) -> bool {
@@ -140,8 +146,8 @@ impl Repository {
     async fn examine_alone(&self, id: Id) -> Result<(Found, Result<Option<Backup>>)> {
         let has_tombstone = self.exists(File::Tombstone(id)).await?;
         let Some(record) = self.try_read::<Increment>(File::Increment(id)).await? else {
-            // A prune deletes the index first.
-            if self.exists(File::Index(id)).await? {
+            // A prune deletes the index first. A run that was given up may write one late, but never an outcome.
+            if self.exists(File::Index(id)).await? && (has_tombstone || self.outcome(id).await?.is_some()) {
                 return Err(Error::Missing { file: self.url_of(&File::Increment(id)) });
             }
             let state = if has_tombstone { State::Dead } else { State::Unfinished };

@@ -65,6 +65,7 @@ const BESIDES: &[(&str, &[Held])] = &[
     ("GET /v1/node/disk-metrics", &[]),
     ("GET /v1/nodes/{name}/drives", &[]),
     ("GET /v1/ping", &[]),
+    ("GET /v1/schedules", &[]),
     ("GET /v1/snapshots", &[LISTING]),
     ("GET /v1/space", &[LISTING]),
     ("GET /v1/status", &[]),

@@ -54,6 +54,9 @@ pub enum Command {
     /// Back disks up to a directory or S3, and restore them
     #[command(subcommand)]
     Backup(manage::backup::Command),
+    /// Take snapshots and backups regularly, and expire them
+    #[command(subcommand)]
+    Schedule(manage::schedule::Command),
     /// Load NBD disks, on Kelpie or anything else, and report the waits. Overwrites them
     Bench(Box<bench::Bench>),
     /// Print completions for a shell

@@ -65,6 +65,7 @@ async fn run(rt: kelpie_env::Rt, Cli { target, output, command }: Cli) -> Result
         Command::Libvirt(command) => command.run(&target, output).await,
         Command::Csi(command) => command.run(&target).await,
         Command::Backup(command) => Box::pin(command.run(&target, output)).await,
+        Command::Schedule(command) => Box::pin(command.run(&target, output)).await,
         Command::Bench(bench) => bench.run(output),
         Command::Completions { shell } => cli::completions(shell),
         Command::Man { dir } => cli::man(dir),

@@ -3,6 +3,8 @@
 use std::cell::Cell;
 use std::fmt::Display;
 use std::io::{self, Write};
+use std::os::unix::fs::PermissionsExt;
+use std::path::Path;
 use std::time::{Duration, Instant};
 
 use comfy_table::{Table, presets};
@@ -62,6 +64,15 @@ fn print(text: impl Display) -> io::Result<()> {
 
 pub fn note(text: impl Display) {
     let _ = writeln!(io::stderr(), "{text}");
+}
+
+/// For a file of metrics: anybody may read it, and never sees part of it.
+pub fn replace_file(path: &Path, text: &str) -> io::Result<()> {
+    let readable = std::fs::Permissions::from_mode(0o644);
+    let mut file =
+        tempfile::Builder::new().permissions(readable).tempfile_in(path.parent().unwrap_or(path))?;
+    file.write_all(text.as_bytes())?;
+    Ok(file.persist(path).map(drop)?)
 }
 
 /// Aligned columns with no rules between them, so that `awk` can read them too.

@@ -36,6 +36,19 @@ impl Target {
         Ok(self.choose_node().await?.counting(&self.changes))
     }
 
+    /// For a service that must outlive any one node. It asks none of them.
+    pub fn clients(&self) -> Result<Vec<Client>> {
+        let addresses = match self.api()? {
+            Some(apis) => apis.split(',').map(|api| address_in(api).to_owned()).collect(),
+            None => match local_cluster()?.filter(|local| !local.nodes.is_empty()) {
+                Some(local) => local.nodes.into_iter().take(CANDIDATES_MAX).map(|node| node.api).collect(),
+                None => vec![PACKAGED_API.to_owned()],
+            },
+        };
+        let credential = self.credential()?;
+        Ok(addresses.iter().map(|address| Client::new(address, credential.clone())).collect())
+    }
+
     /// Of a local cluster, it takes the node whose dashboard `kelpie up` names, and not the first to answer.
     pub async fn first_client(&self) -> Result<Client> {
         let local = if self.api()?.is_none() { local_cluster()? } else { None };
@@ -49,8 +62,7 @@ impl Target {
     async fn choose_node(&self) -> Result<Client> {
         let credential = self.credential()?;
         if let Some(api) = self.api()? {
-            let address = api.trim_start_matches("https://").trim_start_matches("http://");
-            return Ok(Client::new(address.trim_end_matches('/'), credential));
+            return Ok(Client::new(address_in(&api), credential));
         }
         match local_cluster()?.filter(|local| !local.nodes.is_empty()) {
             Some(local) => any_node(&local, &credential).await,
@@ -86,6 +98,10 @@ impl Target {
                 None => "no cluster found: start one with `kelpie up`, or give --api and --secret-file",
             }))
     }
+}
+
+fn address_in(api: &str) -> &str {
+    api.trim_start_matches("https://").trim_start_matches("http://").trim_end_matches('/')
 }
 
 fn local_cluster() -> Result<Option<Manifest>> {

@@ -233,6 +233,15 @@ impl Control for Pretend {
         })
     }
 
+    /// It keeps none. They are tested on real nodes.
+    async fn schedules(&self) -> Result<kelpie_node_api::Schedules, Error> {
+        Ok(Default::default())
+    }
+
+    async fn change_schedule(&self, _: kelpie_node_api::ScheduleOrder) -> Result<(), Error> {
+        Err(Refusal::NoSuchSchedule.into())
+    }
+
     /// Its snapshots have no labels. Those are tested on real nodes.
     async fn find_snapshots(&self, filter: &SnapshotFilter) -> Result<Vec<FoundSnapshot>, Error> {
         let mut found = Vec::new();

@@ -9,6 +9,7 @@ mod naming;
 mod recall;
 #[cfg(test)]
 mod rename_model;
+mod schedules;
 mod snapshots;
 mod stored;
 #[cfg(test)]
@@ -102,6 +103,7 @@ pub(crate) struct Shard {
 #[derive(Default, PartialEq, Serialize, Deserialize)]
 struct SinceFormat12 {
     digests: snapshots::Digests,
+    schedules: schedules::ScheduleTable,
     groups: groups::MadeGroups,
     trash_times: trash::TrashTimes,
 }
@@ -172,6 +174,7 @@ impl Shard {
             Query::IsProtected(disk) => {
                 Answer::IsProtected(self.newer.digests.get(disk).is_some_and(|it| it.is_protected))
             }
+            Query::Schedules => Answer::Schedules(self.newer.schedules.list()),
             Query::InDoubt => Answer::InDoubt(self.ids.in_doubt()),
             Query::Unconfirmed => Answer::List(self.listed_if(|entry| entry.unconfirmed_since.is_some())),
             Query::Listing(disk) => {
@@ -257,6 +260,9 @@ impl Shard {
             Change::Relist { ref draft, ref listing } => self.relist(draft, listing, None),
             Change::RelistWithSnapshots { ref draft, ref listing, ref digest, room } => {
                 self.relist(draft, listing, Some((digest, room)));
+            }
+            Change::Schedule { ref order, ticket, room } => {
+                return Answer::Scheduled(self.newer.schedules.obey(order, ticket, room));
             }
             Change::Unlist(disk) => self.unlist(disk),
             Change::Naming(ref change) => return Answer::Named(self.change_naming(change)),

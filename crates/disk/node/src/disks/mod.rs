@@ -4,6 +4,7 @@ mod chores;
 mod create;
 mod groups;
 mod naming;
+mod schedules;
 mod snapshots;
 mod trash;
 

@@ -6,6 +6,7 @@ mod keys;
 mod memory;
 mod overlaps;
 mod prunes;
+mod schedules;
 mod snapshots;
 mod store;
 mod swarm;

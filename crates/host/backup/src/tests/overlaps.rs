@@ -64,8 +64,14 @@ pub async fn back_up(
     }
     let (name, disk, settings) = (increment.backup, "disk".into(), Default::default());
     let manifest = Manifest { name, disk, created: depth, finished_ms: 0, size, settings, increment: id };
-    let backup =
-        Backup { manifest, origin: None, follows: Some(Vec::new()), signature: None, first_name: None };
+    let backup = Backup {
+        manifest,
+        origin: None,
+        follows: Some(Vec::new()),
+        signature: None,
+        first_name: None,
+        run: None,
+    };
     repository.commit(&backup).await.map(|()| (backup, image))
 }
 

@@ -7,6 +7,7 @@ mod exchange;
 mod groups;
 mod insight;
 mod reservations;
+mod schedules;
 mod session;
 mod tokens;
 mod trust;

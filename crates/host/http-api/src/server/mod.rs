@@ -16,6 +16,7 @@ mod policy;
 mod redact;
 mod rejection;
 mod routes;
+mod schedules;
 mod session;
 mod strict;
 mod tls;

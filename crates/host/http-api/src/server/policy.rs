@@ -27,7 +27,7 @@ fn rule(method: &Method, route: &str) -> (&'static [Role], Subject) {
             true,
             Err("/v1/status" | "/v1/node/counters" | "/v1/nodes/{name}/drives" | "/v1/cluster/loss-preview")
             | Err("/v1/space" | "/v1/loads" | "/v1/events" | "/v1/traffic" | "/v1/node/disk-metrics")
-            | Err("/v1/node/dashboard-key"),
+            | Err("/v1/node/dashboard-key" | "/v1/schedules"),
         ) => (EVERYBODY, Subject::Cluster),
         (true, Ok("" | "/snapshots" | "/location" | "/diff" | "/load")) => (EVERYBODY, Subject::Disk),
         (false, Ok("/ticket")) => (&[Role::Mapper, Role::VmHost, Role::DiskManager], Subject::Disk),

@@ -29,6 +29,7 @@ impl IntoResponse for Rejection {
                 | Refusal::NoSuchSnapshot
                 | Refusal::NoSuchNode
                 | Refusal::NoSuchDrive
+                | Refusal::NoSuchSchedule
                 | Refusal::NoSuchToken,
             )
             | Fault::NoSuchCall => StatusCode::NOT_FOUND,
@@ -37,6 +38,7 @@ impl IntoResponse for Rejection {
                 | Refusal::BadSize { .. }
                 | Refusal::BadLabel { .. }
                 | Refusal::BadOwner
+                | Refusal::BadSchedule { .. }
                 | Refusal::BadGroup
                 | Refusal::BadSearch { .. }
                 | Refusal::WrongTicket,

@@ -26,7 +26,9 @@ use super::guard::{self, Guard};
 use super::link::Link;
 use super::rejection::{self, Rejection};
 use super::strict::{self, Body, Operations, Query};
-use super::{arrivals, dashboard, devices, diff, insight, metrics, policy, redact, session, tokens};
+use super::{
+    arrivals, dashboard, devices, diff, insight, metrics, policy, redact, schedules, session, tokens,
+};
 
 pub(super) type Node<N> = State<Arc<Link<N>>>;
 type Caller = Extension<TokenInfo>;
@@ -42,7 +44,7 @@ pub(super) type Answer<T> = Result<Json<T>, Rejection>;
         url, ticket, execute, create_snapshots, reserve, devices::change_device, check_disk, session::open, metrics::scrape,
         tokens::list, tokens::create, tokens::confirm, tokens::revoke, super::dashboard::key,
         insight::space, insight::loads, insight::disk_load,
-        insight::events, insight::traffic, insight::disk_metrics
+        schedules::list, schedules::change, insight::events, insight::traffic, insight::disk_metrics
     )
 )]
 struct Description;
@@ -84,6 +86,7 @@ pub(super) fn routers<N: Control>(link: Arc<Link<N>>, keys: super::ServerKeys) -
         .route("/v1/node/arrivals", post(arrivals::receive::<N>))
         .route("/v1/node/counters", get(counters::<N>))
         .route("/v1/status", get(status::<N>))
+        .route("/v1/schedules", get(schedules::list::<N>).post(schedules::change::<N>))
         .route("/v1/space", get(insight::space::<N>))
         .route("/v1/loads", get(insight::loads::<N>))
         .route("/v1/events", get(insight::events::<N>))

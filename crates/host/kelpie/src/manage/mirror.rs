@@ -1,7 +1,5 @@
 //! `kelpie mirror`, `kelpie disk promote` and `kelpie disk demote`.
 
-use std::io::Write;
-use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
 use std::pin::pin;
 
@@ -12,7 +10,7 @@ use tokio::time::{Instant, sleep};
 
 use super::backup::name_with_time;
 use crate::error::{Context, Error, Result};
-use crate::output::{Output, Progress, note};
+use crate::output::{Output, Progress, note, replace_file};
 use crate::secret::read_credential;
 use crate::signals::{stop_request, unless_stopped};
 use crate::units::{Size, Span, date};
@@ -123,15 +121,12 @@ fn is_final(error: &Error) -> bool {
 /// It has a time and not a lag, so that the lag goes on growing if this process dies.
 fn write_metrics(path: &Path, disk: &str, mirrored: &Mirrored) -> std::io::Result<()> {
     const METRIC: &str = "kelpie_mirror_snapshot_timestamp_seconds";
-    let readable = std::fs::Permissions::from_mode(0o644);
-    let mut file =
-        tempfile::Builder::new().permissions(readable).tempfile_in(path.parent().unwrap_or(path))?;
-    writeln!(
-        file,
-        "# HELP {METRIC} When the snapshot that the mirror has was taken. Its lag is the time since."
-    )?;
-    writeln!(file, "# TYPE {METRIC} gauge\n{METRIC}{{disk=\"{disk}\"}} {}", mirrored.created)?;
-    Ok(file.persist(path).map(drop)?)
+    let help = "When the snapshot that the mirror has was taken. Its lag is the time since.";
+    let created = mirrored.created;
+    replace_file(
+        path,
+        &format!("# HELP {METRIC} {help}\n# TYPE {METRIC} gauge\n{METRIC}{{disk=\"{disk}\"}} {created}\n"),
+    )
 }
 
 pub fn describe(mirror: &MirrorInfo) -> String {

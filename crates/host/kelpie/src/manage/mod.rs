@@ -15,6 +15,7 @@ mod mirror;
 mod reserve;
 mod restart;
 mod resume;
+pub mod schedule;
 mod snapshot;
 mod space;
 mod stakes;

@@ -1,6 +1,6 @@
 //! Encrypted backups, and backups of snapshots.
 
-use super::{assert_restores, files_under, repository};
+use super::{assert_restores, files_under, repository, run_when_unused};
 use crate::harness::*;
 
 #[test]
@@ -29,6 +29,16 @@ fn snapshots_are_backed_up_incrementally_and_each_disk_is_listed_and_pruned_alon
     cluster.run(&format!("backup prune monday --from {url}"));
     cluster.run(&format!("backup prune --disk vm --keep 1 --unfinished --from {url}"));
     assert_eq!(cluster.names(&format!("backup verify --disk vm --from {url}")), ["now"]);
+}
+
+#[test]
+fn the_backup_of_a_deleted_disks_snapshot_restores() {
+    let cluster = Cluster::start(3);
+    let (url, image) = (repository(&cluster), cluster.fill("vm", BLOCK));
+    cluster.run("snapshot create vm@last");
+    run_when_unused(&cluster, "vm", "disk delete vm --keep-snapshots");
+    cluster.run(&format!("backup create {}@last --to {url} --as last", cluster.names("disk list")[0]));
+    assert_restores(&cluster, &url, "last", &image);
 }
 
 #[test]

@@ -8,6 +8,7 @@ mod keys;
 mod link;
 mod mirrors;
 mod s3;
+mod schedules;
 mod stores;
 
 use std::path::{Path, PathBuf};
