@@ -92,6 +92,7 @@ Each has the problem, the options and their figures, what was chosen, and what w
 |---|---|
 | [node-parts](node-parts.md) | `Node` as parts with private state, against one struct or three |
 | [store-layout](store-layout.md), [keeper-file](keeper-file.md) | what is on the drive |
+| [log-device](log-device.md) | a node whose data folder fails goes on as a gateway |
 | [many-drives](many-drives.md) | a store for each drive, against a node for each; telling a busy drive from a hung one |
 | [bad-reads](bad-reads.md) | one bad read proves nothing |
 | [surges](surges.md) | the slowest writes traced; overlapping staged writes, who goes first on a drive, and a quicker repair |

@@ -152,3 +152,5 @@ The author of these changes wrote these rows.
 | `old_sets::the_advice_then_names_both_of_them`, bug 3240 | It asserts the advice that it used to look for, and then follows it and reads both writes. |
 | `removals::a_host_that_refuses_a_removal_…` | The host is now cut off during the removal, since it would otherwise be invited and refuse nothing. The assertions are the same, and the old schedule is bug 2866's test. |
 | `three_hosts_go_on_without_the_missing_ones_…`, on real processes | It also checks the next step. |
+| `many_drives::a_node_outlives_the_drive_of_its_data_folder` | It is no longer expected to fail, after [bug 2482](bugs/2482-data-drive-ends-its-node.md). Its body is unchanged |
+| The nemesis's budget, and the membership tests' `is_settled` and `state` | They tell [gateway-only nodes](gateway-only.md) from storage nodes. With none, as in every earlier test and kind of seed, they count what they did |

@@ -62,6 +62,12 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "Drive {{ $labels.drive }} of {{ $labels.instance }} is {{ $labels.state }}. See kelpie drive list."
+      - alert: KelpieLogDeviceFailed
+        expr: kelpie_log_device_failed == 1
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "The drive of the data folder of {{ $labels.instance }} has failed. Its VMs run on, but its node can't restart until that is replaced."
       - alert: KelpieScrubOverdue
         expr: kelpie_scrub_round_seconds > kelpie_scrub_period_seconds
         for: 1h

@@ -26,6 +26,8 @@ The first fix went by the page's age, with at least 3 s. An outside test of it h
 
 Requests that were already old wait for over 30 s. And a relay takes the hang-up for a restart of its node: with the network away too, an outside test saw NBD closed after 49.5 s, and vhost-user's writes fail after 75.5 s. Under the first fix those were 27.4 and 53.5 s. We kept the second, since the first ended sound connections.
 
+A node that [goes on without its log device](../log-device.md) spools only when its guests are stuck for some other reason. What was spooled before the device hung is still out of reach, and nothing further was tried.
+
 ## Cost
 
 In that case a running gateway hangs up, so S5 gives way to the limit of 30 s. A client that doesn't reconnect loses its connection, where it used to wait for the drive and then get errors.

@@ -24,6 +24,8 @@ An operation that is still under way keeps its own file open and locked, as io_u
 After SIGKILL or a panic no code of ours runs. A child that was always there wouldn't help, since systemd kills all of a unit's processes together. Each drive's calls would have to be in a process of their own, which wasn't built.
 A node that starts itself again by `exec` still waits for the drive. The old process lingers until the drive answers, so systemd waits out its stop timeouts before it starts the new one; a real systemd hasn't been tried.
 
+A node whose log device fails or hangs now [keeps running](../log-device.md), so that is no longer a reason to restart it. That changes nothing for one that is killed.
+
 ## Cost
 
 Such a stop takes a second or two more. It needs Linux 5.9.

@@ -648,7 +648,7 @@ Each bug that isn't fixed is among the [known issues](../../README.md#known-issu
 | [2456](2456-up-stops-a-cluster-that-needs-a-command.md) | `kelpie up` stops a cluster that is waiting for a command | fixed |
 | [2480](2480-closed-write-through-a-proxy.md) | through a proxy, a dead tool's write can land on a later one | fixed |
 | [2481](2481-vhost-waits-without-its-node.md) | a vhost-user request waits without end while its node has no process | **open** |
-| [2482](2482-data-drive-ends-its-node.md) | the drive of `--data` takes its node with it | **open** |
+| [2482](2482-data-drive-ends-its-node.md) | the drive of `--data` takes its node with it | fixed |
 | [2483](2483-a-lying-member-can-crash-a-node.md) | a member's well-formed lie could crash a node | fixed |
 | [2484](2484-departures-from-the-specifications.md) | four replies depart from NBD or vhost-user | **open** |
 | [2485](2485-nobody-goes-out-in-a-mass-failure.md) | in a mass failure no node goes out | **open** |
@@ -774,6 +774,7 @@ Each bug that isn't fixed is among the [known issues](../../README.md#known-issu
 | [3601](3601-survivor-leaves-seats-waiting.md) | after a restore around a running node, keeper seats wait and health stays degraded | fixed |
 | [3620](3620-a-new-address-leaves-a-node-down.md) | a running host whose address changes stays down | fixed |
 | [3621](3621-commands-miss-a-distant-writer.md) | commands never reach a writer whose answers take over half a second | fixed |
+| [3660](3660-no-start-without-the-log-device.md) | a node can't start while its log device is dead or hung | **open** |
 | [3680](3680-a-log-off-the-grid-goes-one-commit-at-a-time.md) | a database's log off the 4 KiB grid goes one commit at a time, once its queue is deep | fixed |
 | [3780](3780-text-files-read-in-many-ways.md) | an NBD key file with a byte order mark is accepted, and its first key never works | fixed |
 | [3781](3781-desktops-files-in-an-archive.md) | an archive of one image is refused for its desktop's own files | fixed |

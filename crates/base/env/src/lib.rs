@@ -8,6 +8,7 @@
 pub mod birthmark;
 mod bounds;
 mod files;
+mod fuse;
 mod network;
 mod pace;
 mod posting;
@@ -26,6 +27,7 @@ use std::rc::Rc;
 
 pub use bounds::{Bound, BoundCounts, Bounds, MESSAGE_OVERHEAD, REQUEST_OVERHEAD};
 pub use files::{ALIGNMENT, AnchorPlace, File, FileError, Folder, Mounts};
+pub use fuse::Fuse;
 pub use network::{
     Address, Class, Datagrams, FULL_PACKET, Lane, MESSAGE_SIZE_MAX, Message, NetError, Network, Service,
 };

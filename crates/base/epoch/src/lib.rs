@@ -53,7 +53,7 @@ impl fmt::Display for Sickness {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         formatter.write_str(match self {
             Self::Network => "data doesn't get through, though its heartbeats do",
-            Self::Drive => "its drive has stalled",
+            Self::Drive => "its drive has stalled or failed",
         })
     }
 }

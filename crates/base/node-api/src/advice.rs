@@ -79,6 +79,7 @@ pub enum Advice<'a> {
         path: &'a str,
     },
     ReplaceDataDrive,
+    ReplaceLogDevice,
     RestartAlone,
     MakeRoom,
     MakeRoomForLogs,
@@ -222,6 +223,10 @@ impl fmt::Display for Advice<'_> {
                 "replace it and run `kelpie drive add {node} {path}`, or do without it: `kelpie drive remove {node} {path}`"
             ),
             Self::ReplaceDataDrive => "if this lasts, replace its drive before you restart another node",
+            Self::ReplaceLogDevice => {
+                "Leave the node running until you have a new drive, since it can't start on this one. Then stop it, mount \
+                 that empty, and start it; see \"A dead log device\" in the runbook"
+            }
             Self::RestartAlone => "if this lasts, see that it has room, and then restart it alone",
             Self::MakeRoom => "delete data or add nodes",
             Self::MakeRoomForLogs => "make room there",

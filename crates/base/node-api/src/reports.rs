@@ -322,6 +322,9 @@ pub struct NodeMetrics {
     pub epoch: u64,
     #[serde(default)]
     pub is_gateway_only: bool,
+    /// The drive of its data folder is out of service, so it only serves its guests.
+    #[serde(default)]
+    pub has_log_device_failed: bool,
     /// The gateway-only nodes, as the epoch has them.
     #[serde(default)]
     pub gateways_up: u64,

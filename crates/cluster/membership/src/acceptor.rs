@@ -71,7 +71,7 @@ impl Node {
     /// Takes a step of this node's own round, or of another's. It answers only once its state is durable.
     pub async fn vote(&self, epoch: Stamp, step: &Step, given_up: &[NodeId]) -> Answer {
         let state = self.acceptor.borrow().after(step);
-        let is_leaving = self.abandoned_for.borrow().is_some();
+        let is_leaving = self.abandoned_for.borrow().is_some() || self.is_folder_aside.get();
         if is_leaving || epoch != self.ledger().stamp() || !state.is_possible(&self.ledger()) {
             return Answer::Misdirected;
         }

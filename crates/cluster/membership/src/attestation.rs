@@ -79,7 +79,7 @@ impl Node {
     pub fn may_be_attested(&self) -> bool {
         let is_refuted =
             self.attestation.note.get() == Some(Note::Refuted { voter: self.saver.incarnation() });
-        !is_refuted && !self.is_contested()
+        !is_refuted && !self.is_contested() && !self.is_folder_aside.get()
     }
 
     fn present_attestation(&self) -> Note {

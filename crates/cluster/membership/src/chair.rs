@@ -31,7 +31,7 @@ const BACK_OFF_ROUNDS_MAX: u64 = 8;
 
 impl Node {
     fn is_voter(&self, ledger: &Ledger) -> bool {
-        ledger.voters.contains(&self.identity.node)
+        ledger.voters.contains(&self.identity.node) && !self.is_folder_aside.get()
     }
 
     pub async fn take_wish(self: &Rc<Self>, from: &Sender, wish: Wish) -> Answer {

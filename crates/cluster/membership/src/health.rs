@@ -38,7 +38,9 @@ impl Node {
             problems.push(format!("another data folder has taken the name {me}"));
         } else if !self.is_listed(&ledger) {
             problems.push(format!("{me} has restarted, and the epoch doesn't say so yet"));
-        } else if self.stored.borrow().newest < ledger.changed(self.identity.node) {
+        } else if self.stored.borrow().newest < ledger.changed(self.identity.node)
+            && !self.is_folder_aside.get()
+        {
             // A power cut could still bring back an epoch in which it isn't trusted.
             problems.push(format!("{me} hasn't yet stored the epoch that lists it"));
         }
@@ -47,7 +49,7 @@ impl Node {
         problems.extend(self.attendance_problem());
         problems.extend(self.host_problem(&ledger));
         problems.extend(self.anchor_problem());
-        if !self.fit.get() {
+        if !self.fit.get() && !self.is_folder_aside.get() {
             problems.push(format!("{me} has a failing or very slow drive"));
         }
         if self.links.borrow().are_mostly_blocked() {

@@ -61,7 +61,7 @@ pub use contents::{Contents, FileLabel};
 pub use health::describe_sickness;
 pub use heartbeats::Heartbeats;
 pub use host::changed_hostname;
-use kelpie_env::{Address, Env, FileError, Local};
+use kelpie_env::{Address, Env, FileError, Fuse, Local};
 use kelpie_epoch::{Identity, RetiredSecrets, Views};
 pub use kelpie_epoch::{OldSecret, Release, SecretId};
 use kelpie_types::{EpochId, History, Life, NodeId, codec};
@@ -327,6 +327,28 @@ impl Membership {
     /// Has the folder's identity and epoch written again if either copy doesn't read well.
     pub async fn scrub(&self) {
         self.0.saver.scrub().await
+    }
+
+    /// For everything that writes to the data folder, or goes by the epoch that is stored there.
+    pub fn fuse(&self) -> Fuse {
+        self.0.fuse.clone()
+    }
+
+    /// Makes the node only a gateway for the rest of this process: it votes no more, asks to be down, and takes epochs on
+    /// without storing them. Its keeper and its drives must have been stopped, or they would name eras that the folder lacks.
+    pub fn set_folder_aside(&self) {
+        self.0.is_folder_aside.set(true);
+        self.0.fit.set(false);
+        self.0.publish();
+    }
+
+    pub fn is_folder_aside(&self) -> bool {
+        self.0.is_folder_aside.get()
+    }
+
+    /// Whether the node has an era or a format that no view may show until it is stored.
+    pub fn is_view_withheld(&self) -> bool {
+        self.0.ledger().number > self.0.views.borrow().number
     }
 
     /// While unfit, the node asks to be down. That is granted as long as three hosts stay up.

@@ -6,7 +6,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use kelpie_env::{Address, Env, Instant, NetError, Signal};
+use kelpie_env::{Address, Env, Fuse, Instant, NetError, Signal};
 use kelpie_epoch::{Identity, Member, State, View};
 use kelpie_peers::Congestion;
 use kelpie_types::{EpochId, EraId, History, NodeId, codec};
@@ -74,6 +74,9 @@ pub struct Node {
 
     // What the folder keeps.
     pub saver: Saver,
+    pub fuse: Fuse,
+    /// See [`Membership::set_folder_aside`](crate::Membership::set_folder_aside).
+    pub is_folder_aside: Cell<bool>,
     pub anchor: Rc<Anchor>,
     pub ledger: RefCell<Rc<Ledger>>,
     pub acceptor: RefCell<Acceptor>,
@@ -359,12 +362,13 @@ impl Node {
             Ask::Opinion(epoch, stamp) => self.give_opinion(epoch, stamp),
             Ask::Confirm => self.take_confirmation(&from).await,
             Ask::Force(delta) => self.choose_forced_epoch(&from, delta).await,
+            Ask::Witness(_) if self.is_folder_aside.get() => Answer::Misdirected,
             Ask::Witness(era) => self.witness(era).await,
             Ask::Attest(life) => self.take_attestation(life),
             Ask::WaiveMargin(lives) => self.take_waivers(lives),
             Ask::Secrets => Answer::Secrets(self.held_secrets().await),
             Ask::Doubts => self.tell_doubts(&from).await,
-            Ask::IsSaving => Answer::Saving(self.saver.is_busy()),
+            Ask::IsSaving => Answer::Saving(self.saver.is_busy() && !self.is_folder_aside.get()),
             Ask::Relay { to, request } => self.relay(&to, request).await,
             Ask::Vote { epoch, voter, step, is_repeat } => {
                 self.take_step(&from, epoch, voter, step, is_repeat, &[]).await

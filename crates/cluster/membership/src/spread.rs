@@ -192,12 +192,13 @@ impl Node {
 
     /// Nothing is done in an era before it is stored. Files that name it would otherwise be refused after a power cut.
     /// Nor is anything written in a format before that is, or an old release could open the folder and meet it.
+    /// A node whose folder is set aside writes no files, so it needn't wait.
     fn publish_view(&self) {
         let ledger = self.ledger();
         let is_stored = ledger.eras.current() == self.stored.borrow().eras.current()
             && ledger.format <= self.saver.stored_format();
         // One that was given up in an undone epoch may have had a higher number. It is about to stop.
-        if is_stored && ledger.number > self.views.borrow().number {
+        if (is_stored || self.is_folder_aside.get()) && ledger.number > self.views.borrow().number {
             self.views.send_replace(ledger.view());
             self.post_bulletin();
         }

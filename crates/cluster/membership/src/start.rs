@@ -288,6 +288,8 @@ impl Node {
             token_checks: crate::freshness::Checks::default(),
             changed: Signal::default(),
             saver,
+            fuse: Default::default(),
+            is_folder_aside: Cell::new(false),
             ledger: RefCell::new(ledger),
             acceptor: RefCell::new(acceptor),
             abandoned_for: RefCell::new(abandoned_for),
@@ -321,7 +323,7 @@ impl Node {
         let saving = node.clone();
         node.env.rt.spawn(async move {
             let on_saved = async |history: &_| saving.note_saved(history).await;
-            saving.saver.run(&saving.env.rt, || saving.record(), on_saved).await
+            saving.saver.run(&saving.fuse.guard(&saving.env.rt), || saving.record(), on_saved).await
         });
         Ok((node, heartbeats))
     }

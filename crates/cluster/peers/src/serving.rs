@@ -31,7 +31,7 @@ type TypedHandler<C> = Rc<dyn Fn(NodeId, C) -> Local<'static, <C as Call>::Reply
 type WireHandler = Rc<dyn Fn(NodeId, Bytes) -> Local<'static, Message>>;
 
 struct Handler {
-    /// A [`TypedHandler`], for this node's own calls, which are never encoded.
+    /// A [`TypedHandler`], for this node's own calls, which are never encoded. It is `()` once the kind is withdrawn.
     typed: Box<dyn Any>,
     /// The same, wrapped in the codec.
     wire: WireHandler,
@@ -127,6 +127,26 @@ impl Peers {
         });
         let handler = Handler { typed: Box::new(typed), wire, handling: C::HANDLING, direct: None };
         self.0.handlers.0.borrow_mut().insert(C::KIND as u8, handler);
+    }
+
+    /// From now on, callers of these kinds are told that the node is busy, or get no answer. Calls that are under way go on.
+    pub fn withdraw(&self, kinds: &[Kind]) {
+        self.withdraw_if(|kind| kinds.iter().any(|&it| it as u8 == kind));
+    }
+
+    /// The same for all that this thread serves, but for the calls that only ask whether something is alive.
+    pub fn withdraw_all(&self) {
+        self.withdraw_if(|kind| {
+            ![Kind::Ping, Kind::Echo, Kind::IsRunning].iter().any(|&it| it as u8 == kind)
+        });
+    }
+
+    fn withdraw_if(&self, is_withdrawn: impl Fn(u8) -> bool) {
+        for (_, handler) in self.0.handlers.0.borrow_mut().iter_mut().filter(|(kind, _)| is_withdrawn(**kind))
+        {
+            (handler.typed, handler.direct) = (Box::new(()), None);
+            handler.wire = Rc::new(|_, _| envelope::reject(Rejection::Busy));
+        }
     }
 
     fn handling(&self, kind: u8) -> Handling {

@@ -78,7 +78,8 @@ impl Sibling {
                 if let Some(handler) = handlers.direct::<C>() {
                     return handler(peers.me(), request, responder);
                 }
-                let handler = handlers.typed::<C>().expect("it has said that it serves this kind");
+                // It has said that it serves this kind, but may have withdrawn that.
+                let Some(handler) = handlers.typed::<C>() else { return };
                 peers.rt().spawn(handler(peers.me(), request).map(|reply| responder.send(reply)));
             });
         };

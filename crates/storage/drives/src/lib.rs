@@ -166,6 +166,14 @@ impl Drives {
         }
     }
 
+    /// Takes every drive out of service for the rest of this process, and gives none up. Their tasks must have been stopped.
+    pub fn set_aside(&self, cause: &str) {
+        for drive in self.listed().iter().filter(|drive| drive.state() != DriveState::Removed) {
+            self.set_state(drive, DriveState::Missing, Some(cause.into()));
+            drive.unload();
+        }
+    }
+
     /// Waits for something to have changed.
     pub async fn next_changes(&self) -> Changes {
         self.changed.until(|| self.has_changes().then(|| self.changes.take())).await

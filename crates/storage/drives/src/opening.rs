@@ -69,7 +69,7 @@ impl Opened {
 }
 
 impl Drives {
-    /// Its store shares the keeper's drive, and so its fate: a halt ends the node.
+    /// Its store shares the keeper's drive, and so its fate: a halt stops the keeper and every drive.
     pub(crate) async fn open_data_directory(&self) -> Result<Opened, OpenError> {
         Opened::new(self.rt.clone(), self.data_folder.clone(), Scope::new(&self.rt)).await
     }

@@ -95,7 +95,7 @@ struct Additions {
     groups: bool,
     // Finds sums that count a node which stores nothing. Off so that a plain seed keeps its schedule. Turn it on after a
     // change to membership or health. See `journal/gateway-only.md`.
-    /// Add two to five gateway-only nodes, any number of which may be emptied or rolled back.
+    /// Add two to five gateway-only nodes, any number of which may be emptied or rolled back. Log devices die too.
     #[arg(long)]
     gateways: bool,
 }

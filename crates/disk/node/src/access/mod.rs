@@ -4,6 +4,7 @@ pub(crate) mod arrivals;
 pub(crate) mod devices;
 pub(crate) mod grants;
 pub(crate) mod machines;
+mod note_file;
 pub(crate) mod reservations;
 pub(crate) mod snapshot_sockets;
 pub(crate) mod socket_grants;

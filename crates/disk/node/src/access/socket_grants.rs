@@ -7,13 +7,14 @@ use std::collections::BTreeMap;
 use std::rc::Rc;
 use std::time::Duration;
 
-use kelpie_env::{Signal, small_file};
+use kelpie_env::Signal;
 use kelpie_node_api::{Grantee, GuestSocket, Listeners, is_snapshot};
 use kelpie_peers::{Call, Handling, Kind};
 use kelpie_types::{NodeId, codec};
 use serde::{Deserialize, Serialize};
 
 use crate::access::grants::Grants;
+use crate::access::note_file::NoteFile;
 use crate::access::sockets::{CheckSocket, SOCKETS_MAX, Sockets};
 use crate::wiring::context::Context;
 
@@ -38,7 +39,7 @@ pub(crate) struct SocketGrants {
     /// By export. A snapshot's socket that the secret has asked for is left out.
     owners: RefCell<BTreeMap<String, Grantee>>,
     given: Signal,
-    saving: tokio::sync::Mutex<()>,
+    file: Rc<NoteFile>,
 }
 
 impl SocketGrants {
@@ -49,7 +50,10 @@ impl SocketGrants {
             sockets: sockets.clone(),
             owners: RefCell::default(),
             given: Signal::default(),
-            saving: tokio::sync::Mutex::default(),
+            file: NoteFile::new(
+                FILE,
+                "cannot note which tokens have sockets; after a restart only a detach closes those",
+            ),
         });
         cx.peers.serve(&this, Self::check_customers_socket);
         this
@@ -107,16 +111,13 @@ impl SocketGrants {
     }
 
     async fn save_owners(&self) {
-        let _saving = self.saving.lock().await;
         let body = codec::encode(&*self.owners.borrow());
-        if let Err(cause) = small_file::save(&*self.cx.folder, FILE, &body).await {
-            tracing::warn!(%cause, "cannot note which tokens have sockets; after a restart only a detach closes those");
-        }
+        self.file.save(&self.cx, body).await;
     }
 
     /// Before any socket can be asked for. A socket whose owner is unknown stays open.
     pub async fn start(self: &Rc<Self>, listeners: Rc<dyn Listeners>) {
-        let body = small_file::load(&*self.cx.folder, FILE).await.ok().flatten();
+        let body = self.file.load(&self.cx).await;
         self.owners.replace(body.and_then(|body| codec::decode(&body).ok()).unwrap_or_default());
         self.cx.rt().spawn(self.clone().withdraw_sockets(listeners));
     }

@@ -17,7 +17,7 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use futures::{StreamExt, TryStreamExt, stream};
-use kelpie_env::{FileError, Instant, small_file};
+use kelpie_env::Instant;
 use kelpie_gateway::Settle;
 use kelpie_node_api::{
     DiskSummary, Error, GuestSocket, Listeners, OutagePolicy, Refusal, ReservedExport, Token,
@@ -27,6 +27,7 @@ use kelpie_types::{DiskId, NodeId, codec};
 use serde::{Deserialize, Serialize};
 use tokio::sync::mpsc;
 
+use crate::access::note_file::NoteFile;
 use crate::durability::nameless::Nameless;
 use crate::wiring::context::{COMMAND_TIMEOUT, Context};
 
@@ -126,7 +127,7 @@ pub(crate) struct Sockets {
     claims: RefCell<Vec<(GuestSocket, DiskId, Instant)>>,
     /// Held from reading a disk's reservation to acting on it, so that an older one can't undo a newer.
     updating: RefCell<BTreeMap<DiskId, Rc<tokio::sync::Mutex<()>>>>,
-    saving: tokio::sync::Mutex<()>,
+    file: Rc<NoteFile>,
 }
 
 impl Sockets {
@@ -142,7 +143,10 @@ impl Sockets {
             has_heard_all: Cell::default(),
             claims: RefCell::default(),
             updating: RefCell::default(),
-            saving: tokio::sync::Mutex::default(),
+            file: NoteFile::new(
+                FILE,
+                "cannot note the VMs' sockets; after a restart they wait for the catalog",
+            ),
         });
         cx.peers.serve(&this, Self::check_socket);
         cx.peers.serve(&this, Self::update_socket);
@@ -260,13 +264,12 @@ impl Sockets {
     }
 
     async fn load(&self) -> Option<BTreeMap<DiskId, Served>> {
-        codec::decode(&small_file::load(&*self.cx.folder, FILE).await.ok()??).ok()
+        codec::decode(&self.file.load(&self.cx).await?).ok()
     }
 
-    async fn save(&self) -> Result<(), FileError> {
-        let _saving = self.saving.lock().await;
+    async fn save(&self) {
         let body = codec::encode(&*self.served.borrow());
-        small_file::save(&*self.cx.folder, FILE, &body).await
+        self.file.save(&self.cx, body).await
     }
 
     pub async fn recall(&self) -> Remembered {
@@ -489,8 +492,8 @@ impl Sockets {
         if let Err(cause) = &outcome {
             tracing::warn!(disk = name, cause, "cannot serve a VM's socket");
         }
-        if !is_unchanged && let Err(cause) = self.save().await {
-            tracing::warn!(%cause, "cannot note the VMs' sockets; after a restart they wait for the catalog");
+        if !is_unchanged {
+            self.save().await;
         }
         if outcome.is_ok() { Following::Done } else { Following::Failed }
     }

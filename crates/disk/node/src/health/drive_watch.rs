@@ -26,6 +26,7 @@ const STALLED_LOOKS: u32 = 2;
 const HOLD_CHECKS: u32 = 8;
 const HOLD_CHECK_INTERVAL: Duration = Duration::from_millis(50);
 const LOOKS_PER_PROBE: u64 = 6;
+const PROBES_TO_FAIL: u32 = 3;
 /// Health may count the copies in an emptied folder for this long. No write is answered meanwhile.
 const NAMES_INTERVAL: Duration = Duration::from_secs(1);
 
@@ -82,6 +83,14 @@ impl DriveWatch {
                     self.cx.holder.read(|there| there.forget_stall()).await;
                 }
                 _ => {}
+            }
+            // Guests can't be served in an era that isn't stored, unless nothing else is done in it.
+            if has_stalled
+                && is_stalled
+                && self.cx.membership.is_view_withheld()
+                && self.cx.shards.common().has_clients()
+            {
+                self.cx.membership.fuse().blow("it hangs, and a new era or format must be stored");
             }
             self.cx.membership.set_fit(stalled_looks < STALLED_LOOKS && has_usable_drive);
         }
@@ -143,11 +152,14 @@ impl DriveWatch {
 
     fn probe_drive(&self, since: Rc<Cell<Option<Instant>>>) {
         since.set(Some(self.cx.rt().now()));
-        let folder = self.cx.folder.clone();
+        let (folder, fuse) = (self.cx.folder.clone(), self.cx.membership.fuse());
         self.cx.rt().spawn(async move {
-            // A refusal is no stall, and the keeper and the store deal with their own.
-            if let Err(error) = write_probe(&*folder).await {
-                tracing::debug!(%error, "the drive refused a probe");
+            // A refusal is no stall. But an idle node has no other way to find that its drive is dead.
+            for tries in 1..=PROBES_TO_FAIL {
+                let Err(error @ FileError::Failed(_)) = write_probe(&*folder).await else { break };
+                if tries == PROBES_TO_FAIL {
+                    fuse.blow(&format!("a test write to the data folder fails: {error}"));
+                }
             }
             since.set(None);
         });

@@ -6,6 +6,7 @@ pub(crate) mod event_loop;
 pub(crate) mod events;
 mod gateway_state;
 pub(crate) mod loads;
+pub(crate) mod log_device;
 pub(crate) mod report;
 pub(crate) mod reports;
 mod speed;

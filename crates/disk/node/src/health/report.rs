@@ -17,6 +17,7 @@ use crate::durability::survey::Surveyor;
 use crate::health::drive_watch::DriveWatch;
 use crate::health::event_loop::EventLoopWatch;
 use crate::health::gateway_state::GatewayState;
+use crate::health::log_device::LogDevice;
 use crate::health::speed::Speed;
 use crate::health::status::host_warnings;
 use crate::wiring::context::Context;
@@ -93,6 +94,7 @@ pub(crate) fn scrub_progress(report: ScrubReport) -> ScrubProgress {
 pub(crate) struct Reporter {
     cx: Rc<Context>,
     drive_watch: Rc<DriveWatch>,
+    log_device: Rc<LogDevice>,
     event_loop: Rc<EventLoopWatch>,
     damage: Rc<DamageReporter>,
     surveyor: Rc<Surveyor>,
@@ -104,6 +106,7 @@ impl Reporter {
     pub fn new(
         cx: &Rc<Context>,
         drive_watch: &Rc<DriveWatch>,
+        log_device: &Rc<LogDevice>,
         event_loop: &Rc<EventLoopWatch>,
         damage: &Rc<DamageReporter>,
         surveyor: &Rc<Surveyor>,
@@ -111,6 +114,7 @@ impl Reporter {
         let this = Rc::new(Self {
             cx: cx.clone(),
             drive_watch: drive_watch.clone(),
+            log_device: log_device.clone(),
             event_loop: event_loop.clone(),
             damage: damage.clone(),
             surveyor: surveyor.clone(),
@@ -135,17 +139,20 @@ impl Reporter {
             let (me, suspect) = (view.name_of(self.cx.peers.me()), view.name_of(suspect));
             problems.push(format!("{me} gets no answer from {suspect}"));
         }
-        if is_drive_stalling {
+        let failure = self.log_device.problem();
+        let is_in_service = failure.is_none();
+        problems.extend(failure);
+        if is_drive_stalling && is_in_service {
             let me = view.name_of(self.cx.peers.me());
             problems.push(format!("{me} has a write overdue on its drive, and may soon be marked down"));
         }
-        if reread_failed {
+        if reread_failed && is_in_service {
             problems.push(format!(
                 "{} can't read its logs' files back; {}",
                 view.name_of(self.cx.peers.me()),
                 Advice::ReplaceDataDrive
             ));
-        } else if has_rot {
+        } else if has_rot && is_in_service {
             problems.push(format!(
                 "{} is mending damage in its logs' files; {}",
                 view.name_of(self.cx.peers.me()),
@@ -184,7 +191,10 @@ impl Reporter {
 
     /// Only its writer knows when a log's homes lack their pointers.
     async fn keeper_report(&self, absent: Vec<NodeId>, lacking_pointers: u64) -> KeeperReport {
-        let mut report = self.cx.keeper.read(move |keeper| keeper.report(&absent)).await;
+        let mut report = match self.cx.membership.is_folder_aside() {
+            true => KeeperReport::default(),
+            false => self.cx.keeper.read(move |keeper| keeper.report(&absent)).await,
+        };
         report.unsettled += lacking_pointers;
         report
     }
@@ -209,6 +219,7 @@ impl Reporter {
         NodeMetrics {
             epoch: view.number,
             is_gateway_only,
+            has_log_device_failed: self.cx.membership.is_folder_aside(),
             gateways_up: gateways(State::Up),
             gateways_down: gateways(State::Down),
             nodes_up: count(State::Up),

@@ -12,7 +12,9 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use kelpie_drives::{Config, Drives, StartError};
-use kelpie_env::{Address, Env, Files, Folder, Instant, Local, Message, Remote, Role, Rt, Service, Thread};
+use kelpie_env::{
+    Address, Env, Files, Folder, Fuse, Instant, Local, Message, Remote, Role, Rt, Service, Thread,
+};
 use kelpie_epoch::{Epoch, View, Views};
 use kelpie_holder::{Audited, Auditor, CheckpointId, Holder, HolderReport};
 use kelpie_membership::Membership;
@@ -56,6 +58,7 @@ struct Start {
     me: NodeId,
     epoch: Epoch,
     history: History,
+    fuse: Fuse,
 }
 
 /// The membership, as the holder's calls see it.
@@ -122,7 +125,7 @@ impl HolderThread {
     ) -> Result<(Remote<Self>, Sibling), StartError> {
         let (me, mut views) = (membership.identity().node, membership.views());
         let epoch = Epoch::clone(&views.borrow_and_update());
-        let start = Start { me, epoch, history: membership.history() };
+        let start = Start { me, epoch, history: membership.history(), fuse: membership.fuse() };
         let membership = Remote::new(&env.rt, Rc::new(membership.clone()));
         let (sender, opened) = oneshot::channel();
         env.threads.spawn(
@@ -140,14 +143,14 @@ impl HolderThread {
 
     async fn open(
         Thread { rt, network, open_files, serve }: Thread,
-        Start { me, epoch, history }: Start,
+        Start { me, epoch, history, fuse }: Start,
         membership: Remote<Membership>,
         config: Config,
         scrub_period: Duration,
     ) -> Result<(Remote<Self>, Sibling), StartError> {
         let Files { folder, mounts, .. } = open_files();
         let is_new = history.epoch().number == 0;
-        let store = Drives::open(rt.clone(), folder.clone(), mounts, config, history).await?;
+        let store = Drives::open(fuse.guard(&rt), folder.clone(), mounts, config, history).await?;
         let (views, receiver) = watch::channel(View::new(epoch));
         let moved = Rc::<RefCell<Moved>>::default();
         let peers =
@@ -233,6 +236,12 @@ impl HolderThread {
         }
         let of_other_history = |why| format!("the store in the data folder can't be used: {why}");
         Ok(drives.check_epoch_of_data_store().map_err(of_other_history)?)
+    }
+
+    /// Once the fuse has stopped the drives' tasks.
+    pub fn set_aside(&self, cause: &str) {
+        self.peers.withdraw_all();
+        self.holder.store().set_aside(cause);
     }
 
     /// It waits for the stores to be loaded.

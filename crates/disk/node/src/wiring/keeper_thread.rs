@@ -8,7 +8,7 @@ use std::rc::Rc;
 
 use bytes::Bytes;
 use futures::FutureExt;
-use kelpie_env::{Env, Files, Folder, Local, Message, Remote, ReplyTo, Role, Service, Thread};
+use kelpie_env::{Env, Files, Folder, Fuse, Local, Message, Remote, ReplyTo, Role, Service, Thread};
 use kelpie_epoch::Feature;
 use kelpie_log::{Keeper, Logs, Permits};
 use kelpie_membership::{Bulletin, Membership};
@@ -59,9 +59,10 @@ struct Start {
 
 impl OpenedKeeper {
     pub async fn open(env: &Env, membership: &Membership) -> Result<Self, OpenError> {
-        let (me, floor) = (membership.identity().node, membership.floor());
+        let (me, floor, fuse) = (membership.identity().node, membership.floor(), membership.fuse());
         let (sender, opened) = oneshot::channel();
-        env.threads.spawn(Role::Keeper, Box::new(move |thread| Box::pin(run(thread, me, floor, sender))));
+        env.threads
+            .spawn(Role::Keeper, Box::new(move |thread| Box::pin(run(thread, me, floor, fuse, sender))));
         opened.await.expect(THREAD_LASTS)
     }
 
@@ -78,6 +79,7 @@ async fn run(
     thread: Thread,
     me: NodeId,
     floor: u64,
+    fuse: Fuse,
     opened: oneshot::Sender<Result<OpenedKeeper, OpenError>>,
 ) {
     let Thread { rt, network, open_files, serve } = thread;
@@ -92,7 +94,7 @@ async fn run(
         })
     };
     let floor = Floor { frames: floor, on_rollback };
-    let (wal, mut recovered) = match Wal::open_above(rt.clone(), folder.clone(), marker, floor).await {
+    let (wal, mut recovered) = match Wal::open_above(fuse.guard(&rt), folder.clone(), marker, floor).await {
         Ok(found) => found,
         Err(error) => return drop(opened.send(Err(error))),
     };

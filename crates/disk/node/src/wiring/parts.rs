@@ -36,6 +36,7 @@ use crate::health::drive_watch::DriveWatch;
 use crate::health::event_loop::EventLoopWatch;
 use crate::health::events::EventLog;
 use crate::health::loads::LoadMonitor;
+use crate::health::log_device::LogDevice;
 use crate::health::report::Reporter;
 use crate::health::reports::Reports;
 use crate::health::status::StatusCollector;
@@ -56,6 +57,7 @@ pub(crate) struct Parts {
     pub devices: Rc<Devices>,
     pub status: Rc<StatusCollector>,
     pub drive_watch: Rc<DriveWatch>,
+    pub log_device: Rc<LogDevice>,
     pub event_loop: Rc<EventLoopWatch>,
     pub events: Rc<EventLog>,
     pub usage: Rc<UsageMeter>,
@@ -94,6 +96,7 @@ impl Parts {
         let reports = Reports::new(cx);
         let status = StatusCollector::new(cx, &reports);
         let drive_watch = DriveWatch::new(cx);
+        let log_device = LogDevice::new(cx);
         let event_loop = EventLoopWatch::new(cx);
         let events = EventLog::new(cx);
         let usage = UsageMeter::new(cx);
@@ -107,7 +110,7 @@ impl Parts {
         let assessor = Assessor::new(cx, &snapshot_sockets, &reports, &damage, &undone);
         let adopter = Adopter::new(cx, &nameless, &undone);
         let scrubber = FolderScrubber::new(cx, &drive_watch, scrub_period);
-        let reporter = Reporter::new(cx, &drive_watch, &event_loop, &damage, &surveyor);
+        let reporter = Reporter::new(cx, &drive_watch, &log_device, &event_loop, &damage, &surveyor);
         let loads = LoadMonitor::new(cx, &reporter);
         let cluster = ClusterAdmin::new(cx, &reports, &assessor);
         let drives = DriveAdmin::new(cx);
@@ -125,6 +128,7 @@ impl Parts {
             devices,
             status,
             drive_watch,
+            log_device,
             event_loop,
             events,
             usage,

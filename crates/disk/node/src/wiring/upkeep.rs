@@ -11,23 +11,24 @@ const TICK: Duration = Duration::from_secs(1);
 
 /// For a node that has joined. A change in the order changes the schedule of every seed in the simulator.
 pub(crate) fn start(cx: &Rc<Context>, parts: &Parts) {
-    let rt = cx.rt();
-    rt.spawn(parts.adopter.clone().adopt_orphans());
-    rt.spawn(parts.adopter.clone().review_logs());
-    rt.spawn(parts.drive_watch.clone().watch_drive());
-    rt.spawn(parts.drive_watch.clone().watch_names());
+    let (rt, device) = (cx.rt(), || parts.log_device.clone());
+    rt.spawn(device().while_in_service(parts.adopter.clone().adopt_orphans()));
+    rt.spawn(device().while_in_service(parts.adopter.clone().review_logs()));
+    rt.spawn(device().while_in_service(parts.drive_watch.clone().watch_drive()));
+    rt.spawn(device().while_in_service(parts.drive_watch.clone().watch_names()));
     rt.spawn(keep_in_touch_with_holder(cx.clone(), parts.reporter.clone()));
     rt.spawn(parts.disks.clone().do_catalog_chores());
     rt.spawn(parts.surveyor.clone().account_for_losses());
     rt.spawn(parts.damage.clone().report_damage());
     rt.spawn(parts.balancing.clone().watch_fullness());
     rt.spawn(parts.balancing.clone().keep_balance());
-    rt.spawn(parts.scrubber.clone().scrub_folder());
+    rt.spawn(device().while_in_service(parts.scrubber.clone().scrub_folder()));
     rt.spawn(raise_floor(cx.clone()));
     rt.spawn(parts.urls.clone().end_urls());
     rt.spawn(parts.reclaimer.clone().reclaim());
     rt.spawn(parts.events.clone().record_events());
     rt.spawn(parts.loads.clone().sample_traffic());
+    rt.spawn(device().watch());
 }
 
 /// A sync of the anchor for each frame would slow every write, so the floor moves once a tick at most. After a

@@ -40,6 +40,7 @@ impl Display for Page {
             ("nodes_up", m.nodes_up, "Storage nodes that are up in that epoch, and not missed by this one."),
             ("nodes_down", m.nodes_down, "Storage nodes that are down in that epoch or missed by this one, but not yet out."),
             ("gateway_only", m.is_gateway_only.into(), "Whether this node only serves guests."),
+            ("log_device_failed", m.has_log_device_failed.into(), "Whether the drive of --data is out of service."),
             ("gateways_up", m.gateways_up, "Gateway-only nodes that are up in that epoch."),
             ("gateways_down", m.gateways_down, "Gateway-only nodes that are down in that epoch, but not yet out."),
             ("degraded", m.is_degraded.into(), "Whether this node knows of a node that is down, or of copies to repair."),

@@ -3,6 +3,8 @@
 //! There are three nodes, so nobody can stand in for the one whose drive fails. How long guests wait is tested in
 //! the simulator, and printed here.
 
+mod log_device;
+
 use std::collections::BTreeSet;
 use std::fs;
 use std::path::Path;

@@ -53,6 +53,8 @@ pub struct Plan {
     pub drivers: bool,
     /// A further VM has several disks, whose snapshots are taken in groups, and a further disk uses the trash.
     pub groups: bool,
+    /// Log devices die under running nodes.
+    pub log_devices: bool,
     pub episodes: u64,
     /// It comes after the last episode.
     pub filling: Option<Filling>,
@@ -137,6 +139,7 @@ impl Plan {
 
     /// They can join only a cluster that has been upgraded.
     pub fn with_gateways(mut self, seed: u64) -> Self {
+        self.log_devices = true;
         self.layout.gateways = 2 + seed as usize % 4;
         self.layout.newest_format = kelpie_membership::Release::this().newest_format;
         self
@@ -229,6 +232,7 @@ impl Plan {
             resumes: false,
             runs: false,
             drivers: false,
+            log_devices: false,
             groups: false,
             lasting_cut: LastingCut::draw(seed, nodes),
             episodes: 2 + random.below(4),

@@ -44,6 +44,7 @@ mod limits;
 mod lineage;
 mod links;
 mod loading;
+mod log_devices;
 mod losses;
 mod many_disks;
 mod many_drives;

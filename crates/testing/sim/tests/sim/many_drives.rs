@@ -167,9 +167,8 @@ fn a_drive_that_dies_is_not_felt() {
     expect_unfelt(Drive::die, |drive| drive.state == DriveState::Failed);
 }
 
-// Known issue: bug 2482.
+/// Bug 2482.
 #[test]
-#[should_panic(expected = "one drive has ended its node")]
 fn a_node_outlives_the_drive_of_its_data_folder() {
     Cluster::simulate(0, layout(6), async |cluster| {
         let guest = create(&cluster, "disk", VICTIM).await;

@@ -122,7 +122,7 @@ impl Reservations {
     ) -> Result<(), Error> {
         let send = async |command| self.change_once(name, disk, command, ticket, None, None).await.map(drop);
         let if_down = ReservationCommand::DetachIfDown { node: node.clone() };
-        if !force && self.check_is_down(&node).is_ok() {
+        if !force && self.check_is_down(&node).await.is_ok() {
             return send(if_down).await;
         }
         match send(ReservationCommand::Detach { node, force }).await {

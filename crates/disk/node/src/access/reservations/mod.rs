@@ -138,7 +138,7 @@ impl Reservations {
         let change = self.prepare(name, command, ticket)?;
         let has_doubt = doubt.is_some();
         let objection = if needs_node_down {
-            self.check_is_down(change.node()).err()
+            self.check_is_down(change.node()).await.err()
         } else if let Some(refusal) = veto.or(doubt) {
             Some(refusal)
         } else if let Some(refusal) =
@@ -284,8 +284,13 @@ impl Reservations {
     }
 
     /// Only a guard against haste. What keeps the old VM out is that its token has gone.
-    fn check_is_down(&self, name: &str) -> Result<(), Refusal> {
-        let is_up = self.node_named(name).is_ok_and(|node| self.cx.peers.view().is_up(node));
+    ///
+    /// A node that is down for its drive's sake still serves its VMs, for as long as it answers.
+    async fn check_is_down(&self, name: &str) -> Result<(), Refusal> {
+        let (Ok(node), view) = (self.node_named(name), self.cx.peers.view()) else { return Ok(()) };
+        let is_up = view.is_up(node)
+            || (view.sickness(node) == Some(kelpie_epoch::Sickness::Drive)
+                && self.cx.peers.ping(node, SILENCE).await);
         if is_up { Err(Refusal::NodeIsUp { node: name.into() }) } else { Ok(()) }
     }
 

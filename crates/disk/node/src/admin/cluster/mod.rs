@@ -16,6 +16,7 @@ use kelpie_types::{LogId, NodeId, Recent};
 use serde::{Deserialize, Serialize};
 
 use crate::durability::stakes::Assessor;
+use crate::health::report::NodeReport;
 use crate::health::reports::Reports;
 use crate::wiring::context::{Context, error_of, id_of};
 
@@ -215,6 +216,12 @@ impl ClusterAdmin {
                 why: format!("{name} is still loading its stores, which may have objects"),
             });
         }
+        if report.as_ref().is_some_and(NodeReport::is_folder_aside) && !view.is_gateway_only(node) {
+            let why = format!(
+                "{name} still runs without its log device, and its drives may have objects; stop it first"
+            );
+            return Err(Refusal::Unsafe { why });
+        }
         match report.map(|report| (report.holder.objects, report.keeper.logs)) {
             None | Some((0, 0)) => Ok(node),
             Some((objects, logs)) => Err(Refusal::Unsafe {
@@ -269,6 +276,10 @@ impl ClusterAdmin {
         let is_forked = reports.iter().flatten().any(|report| !report.keeper.forks.is_empty());
         for (member, report) in view.everybody().zip(reports) {
             let why = match (lost.contains(&member.id), report) {
+                (_, Some(report)) if report.is_folder_aside() => format!(
+                    "{} runs without its log device; replace that, or stop the node and name it as lost",
+                    member.name
+                ),
                 (true, Some(_)) => format!("{} still answers, so it isn't lost", member.name),
                 (false, None) => {
                     format!("{} doesn't answer either; bring it back, or name it as lost too", member.name)

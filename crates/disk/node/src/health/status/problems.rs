@@ -26,7 +26,11 @@ type Example = fn(&Examples) -> Option<ObjectId>;
 impl RollCall<'_> {
     /// The problems that stop some disk or command from working at all.
     pub fn outages(&self, stranded: &Stranded) -> Vec<String> {
-        let up = self.answered().map(|(member, _)| member).filter(|member| member.state == State::Up);
+        let up = self
+            .answered()
+            .filter(|(_, report)| !report.is_folder_aside())
+            .map(|(member, _)| member)
+            .filter(|member| member.state == State::Up);
         let (draining, serving): (Vec<_>, Vec<_>) = up.partition(|member| member.draining);
         let hosts = serving.iter().map(|member| &member.host).collect::<BTreeSet<_>>().len();
         let kept: BTreeSet<_> = self.answers().flat_map(|report| &report.keeper.shards).collect();

@@ -86,6 +86,31 @@ impl Nemesis {
         stage.work.borrow_mut().drive_faults += 1;
     }
 
+    /// Half of them are dead for good, which is one loss. The others recover at the end of the episode, with all that they had.
+    pub(super) async fn kill_log_device(&mut self) {
+        ambush(&self.stage).await;
+        let index = victim(&self.stage);
+        tracing::info!("the log device of n{index} dies");
+        self.stage.count_fault();
+        self.disturbed.note(&self.cluster, super::Fault::FailingDrive, index);
+        self.note_ailing(index);
+        self.cluster.machine(index).drive().die();
+        if self.stage.random().chance(0.5) && !self.budget.is_rotten(index) && self.budget.try_harm(index) {
+            self.dead_log_devices.insert(index);
+        }
+        self.stage.work.borrow_mut().drive_faults += 1;
+    }
+
+    /// The nodes keep their other drives.
+    pub(super) fn replace_log_devices(&mut self) {
+        for index in std::mem::take(&mut self.dead_log_devices) {
+            tracing::info!("n{index} gets a new log device");
+            self.cluster.machine(index).kill();
+            self.cluster.machine(index).drive().wipe();
+            self.note_emptied(index);
+        }
+    }
+
     fn while_stopped(&mut self, index: usize, change: impl FnOnce(&mut Self)) {
         self.cluster.machine(index).reboot();
         change(self);

@@ -62,6 +62,8 @@ pub struct Nemesis {
     slow_drive: Option<(usize, Duration)>,
     /// Drives that have died, perhaps unnoticed.
     dead_drives: Vec<Drive>,
+    /// The nodes whose log devices have died in this episode, and won't recover.
+    dead_log_devices: BTreeSet<usize>,
     /// Drives that have been taken out, with the node and the path that they were at.
     unplugged: Vec<(usize, String, Drive)>,
     wrong_clocks: BTreeSet<usize>,
@@ -87,6 +89,7 @@ impl Nemesis {
             orders: Orders::new(&stage.cluster),
             slow_drive: None,
             dead_drives: Vec::new(),
+            dead_log_devices: BTreeSet::new(),
             unplugged: Vec::new(),
             wrong_clocks: BTreeSet::new(),
             terminated: Vec::new(),
@@ -163,6 +166,9 @@ impl Nemesis {
             if !stage.plan.drive_faults.is_empty() && random.chance(0.6) {
                 self.strike_drive(*random.pick(&stage.plan.drive_faults)).await;
             }
+            if stage.plan.log_devices && random.chance(0.4) {
+                self.kill_log_device().await;
+            }
             stage.dally(Duration::from_secs(6)).await;
         }
         stage.cluster.sleep(Duration::from_millis(*random.pick(&LINGER_MILLIS))).await;
@@ -201,6 +207,7 @@ impl Nemesis {
         }
         std::mem::take(&mut self.wrong_clocks).into_iter().for_each(|index| self.set_usual_drift(index));
         self.plug_some_back_in();
+        self.replace_log_devices();
         self.restart_the_dead();
         self.keep_slow_drive();
     }
@@ -333,6 +340,10 @@ impl Nemesis {
 
     fn empty_folder(&mut self, index: usize) {
         self.cluster.destroy(index);
+        self.note_emptied(index);
+    }
+
+    fn note_emptied(&mut self, index: usize) {
         self.backups.remove(&index);
         self.old_folders.forget_backup(index);
         self.budget.note_emptied(index);

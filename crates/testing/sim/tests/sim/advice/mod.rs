@@ -70,6 +70,7 @@ followed! {
     upkeep::resuming_recovery_and_scrubbing: ResumeRecovery ResumeScrubbing,
     upkeep::replacing_a_drive: ReplaceDrive,
     upkeep::replacing_a_data_drive: ReplaceDataDrive,
+    upkeep::replacing_a_log_device: ReplaceLogDevice,
     upkeep::restarting_a_keeper_with_rot: RestartAlone,
     upkeep::making_room: MakeRoom,
     upkeep::making_room_for_logs: MakeRoomForLogs,

@@ -54,6 +54,14 @@ pub fn replacing_a_data_drive() {
     });
 }
 
+pub fn replacing_a_log_device() {
+    harmlessly(Layout { drives: 1, ..Layout::of(5) }, async |cluster| {
+        cluster.machine(1).drive().die();
+        told(cluster, 0, Advice::ReplaceLogDevice).await;
+        crate::log_devices::replace_device(cluster, 1);
+    });
+}
+
 pub fn restarting_a_keeper_with_rot() {
     harmlessly(rereading_often(), async |cluster| {
         let drive = cluster.machine(1).drive();
