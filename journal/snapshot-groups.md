@@ -47,3 +47,20 @@ With `IgnoreCuts`, which has neither the pause nor the check, a script with one 
 Disks that are asked together are cut less than one write apart, unless a link is slow.
 
 The script with a gateway 300 ms away first took its tickets over that link too, and one was unavailable before any group had begun. It now takes them beforehand.
+
+## Timings
+
+Six nodes of a release build shared three cores and a tmpfs, on a machine with a load of 130. A guest wrote a counter to two disks of 100 GB in turn, at two gateways, and the command went to a fifth node. The other disks were idle, unless *loaded*: two more guests then kept 16 writes of 16 KiB under way. Each row ran once, and a command's time includes starting `kelpie`.
+
+| | Median and worst command, ms | Wrong pairs | That guest's longest write, ms |
+|---|--:|--:|--:|
+| No snapshots | | | 22 |
+| Two commands in a row | 20 each | **30 of 30** | 12 |
+| Groups of 2 | 25, 32 | 0 of 30 | 9 |
+| Groups of 8 | 35, 60 | 0 of 30 | 11 |
+| Groups of 64 | 165, 434 | 0 of 10 | 15 |
+| No snapshots, loaded | | | 12 |
+| Groups of 8, loaded | 138, 276 | 0 of 30 | 26 |
+| The same, with the maker frozen at a random moment for 0.7 or 2.6 s | | 0 of 16 | 503 |
+
+By the gateways' own count, a group of 2 or 8 held that guest for 0.4 ms on average, one of 64 for 1.4 ms, and a loaded one for 2.7 ms. One freeze of the 16 fell within a pause, and the command's second try made that group.

@@ -53,3 +53,5 @@ Backups and mirrors delete their last snapshot each time, so protection would ha
 Scripts cut the power at 24 moments of a delete and an `undelete`, run `undelete` into the end of a stay, and have two clocks run at three times or a tenth of their rate. With `TrustFastestClock`, one fast clock empties the trash early.
 The script with constant arrivals first got ids from a helper that lists all disks and then shows each, and so failed when one's time ran out in between. It now asks for the one disk.
 There is no exhaustive model of this.
+
+In the [groups' setting](snapshot-groups.md#timings), each of the four commands took 18 to 27 ms, but for one `undelete` of a well-filled disk, which took 499 ms and wasn't traced. Of 64 disks that were given 20 s, the last went 22.6 s after the last command.

@@ -23,6 +23,7 @@ OPTIONS = [
     cfg.StrOpt("kelpie_manager_token_file", default="/etc/cinder/kelpie-manager", help="A disk manager's token."),
     cfg.StrOpt("kelpie_mapper_token_file", default="/etc/cinder/kelpie-mapper", help="A mapper's token."),
     cfg.StrOpt("kelpie_outage", default="wait", choices=["wait", "fail"], help="What a request does in an outage."),
+    cfg.IntOpt("kelpie_trash_days", default=0, min=0, max=36500, help="How long a deleted volume stays in the trash."),
 ]
 cfg.CONF.register_opts(OPTIONS, group=configuration.SHARED_CONF_GROUP)
 
@@ -70,7 +71,7 @@ class Driver(driver.BaseVD):  # type: ignore[misc]
         files = (settings.kelpie_manager_token_file, settings.kelpie_mapper_token_file)
         manager, mapper = (Path(file).read_text(encoding="utf-8-sig").strip() for file in files)
         api = Api(settings.kelpie_api, settings.kelpie_ca_file)
-        self._volumes = Volumes(api, manager, mapper, settings.kelpie_outage)
+        self._volumes = Volumes(api, manager, mapper, settings.kelpie_outage, settings.kelpie_trash_days)
 
     @reported
     def check_for_setup_error(self) -> None:

@@ -14,7 +14,7 @@ from .api import Api, Error, Refused, Retry
 LOG = logging.getLogger(__name__)
 
 LABEL = "cinder/volume"
-# It marks what is left of a deleted disk whose snapshots were kept.
+# It marks a disk in the trash, and what is left of a deleted disk whose snapshots were kept.
 DELETED_LABEL = "kelpie/deleted"
 OWNER = "cinder"
 
@@ -32,11 +32,14 @@ def snapshot_name(snapshot: str) -> str:
 
 
 class Volumes:
-    def __init__(self, api: Api, manager_token: str, mapper_token: str, outage: str = "wait") -> None:
+    def __init__(
+        self, api: Api, manager_token: str, mapper_token: str, outage: str = "wait", trash_days: int = 0
+    ) -> None:
         self._api = api
         self._manager_token = manager_token
         self._mapper_token = mapper_token
         self._outage = outage
+        self._trash = {"trash": {"seconds": trash_days * 24 * 3600, "snapshots": "keep"}} if trash_days else None
         # For each node, the start after which its devices were last seen to.
         self._lives: dict[str, str] = {}
 
@@ -67,7 +70,7 @@ class Volumes:
     def delete(self, volume: str) -> None:
         # It is sent even if there is no disk, since its refusal keeps a creation that was cut short from taking effect.
         # Snapshots that Cinder didn't make aren't its to delete.
-        self._change(volume, lambda _: "delete_keeping_snapshots", done_if="no_such_disk")
+        self._change(volume, lambda disk: (disk and self._trash) or "delete_keeping_snapshots", done_if="no_such_disk")
 
     def extend(self, volume: str, size: int) -> None:
         self._command(volume, {"resize": {"size": size}})

@@ -103,6 +103,18 @@ class Disks(unittest.TestCase):
         with self.assertRaises(Refused):
             volumes.extend(volume, 4 * MIB)
 
+    def test_a_volume_in_the_trash_has_gone_until_it_is_undeleted(self):
+        volumes, volume = Volumes(LosingAnswers([ADDRESS], AUTHORITY.name, TIMEOUT), *TOKENS, trash_days=7), new_id()
+        volumes.create(volume, MIB)
+        self.io(volume, "write -P 1 0 64k")
+        volumes.delete(volume)
+        volumes.delete(volume)
+        with self.assertRaises(Refused):
+            volumes.extend(volume, 2 * MIB)
+        kelpie(f"disk undelete volume-{volume}")
+        volumes.extend(volume, 2 * MIB)
+        self.io(volume, "read -P 1 0 64k")
+
     def test_a_volume_goes_by_its_label_and_no_other_disk_is_harmed(self):
         volumes, volume = connect(), new_id()
         volumes.create(volume, MIB)
