@@ -122,6 +122,7 @@ Their author wrote these rows.
 | Format 11's record of `Shard` | The one field that serde skips has another name and type, so that more can go into it. A shard in which it is empty keeps its old tag and bytes. |
 | Format 11's record of `Meta` | `deleted: bool` became `lifecycle: Lifecycle`, whose first two variants encode as `false` and `true`. A test compares the bytes, and a script that the others are refused before the upgrade. |
 | Format 11's record of the API's `Space` | It gained `trash_bytes`. It is only ever JSON, and is in the record because the store has a type of the same name. |
+| `cinder::volumes_outlast_…` | It counts six of Python's tests, since there is a new one. |
 | The catalog's property test | It reaches the digests by their new path. |
 ## Expected failures that now pass
 

@@ -41,7 +41,7 @@ A pending snapshot may be shown on another disk already, so whoever lists snapsh
 
 The model (`model/src/groups.rs`) has two disks, three writes and two attempts, as copies or as a command and its repeat. It has no pause at all. It finds harm in leaving out each of its seven rules.
 
-Scripts kill the maker, cut it off, and cut everybody's power, at 24 moments of a group each. `kelpie-sim --groups` adds a VM with two busy disks and an idle one to each seed.
+Scripts kill the maker, cut it off, kill each gateway, and cut everybody's power, at 24 moments of a group each. For a gateway it is 84: of the first 24, only one fell where its death fails the group, and the script wants two. `kelpie-sim --groups` adds a VM with two busy disks and an idle one to each seed.
 
 With `IgnoreCuts`, which has neither the pause nor the check, a script with one gateway a millisecond further away fails at once. Seeds catch it seldom: the search for one took over a minute, so CI has only the script.
 Disks that are asked together are cut less than one write apart, unless a link is slow.

@@ -131,19 +131,23 @@ const STEPS: u32 = 20;
 
 /// Starts a group, and has `fault` strike at each moment of it in turn, until the cluster is to be mended.
 fn strike_at_every_step(fault: impl Fn(&Cluster), mend: impl AsyncFn(&Cluster), spares_guest: bool) {
+    strike_in_steps(STEPS, fault, mend, spares_guest);
+}
+
+fn strike_in_steps(steps: u32, fault: impl Fn(&Cluster), mend: impl AsyncFn(&Cluster), spares_guest: bool) {
     Cluster::simulate(1, Layout::of(5), async |cluster| {
         let (mut vm, mut outcomes) = (Vm::start(&cluster, [0, 1]).await, [0, 0]);
         let (group, began) = (group_of(&cluster, &DISKS, "timed").await, cluster.rt().now());
         vm.write_during(&cluster, send(&cluster, MAKER, group)).await.unwrap().unwrap();
         let usual = cluster.rt().now() - began;
-        for step in 0..STEPS + 4 {
+        for step in 0..steps + 4 {
             let name = format!("s{step}");
             let group = group_of(&cluster, &DISKS, &name).await;
             let (server, late) = (cluster.server(MAKER), group.clone());
             let attempt = server.process.clone().spawn(async move {
                 server.call(async move |node| node.create_snapshots(group).await).await
             });
-            vm.write_during(&cluster, cluster.sleep(usual * step / STEPS)).await;
+            vm.write_during(&cluster, cluster.sleep(usual * step / steps)).await;
             fault(&cluster);
             if spares_guest {
                 vm.write_during(&cluster, cluster.sleep(secs(1) / 10)).await;
@@ -205,6 +209,20 @@ fn a_maker_that_is_cut_off_at_any_step_and_returns_does_too() {
         cluster.machine(MAKER).set_isolated(false);
     };
     strike_at_every_step(|cluster| cluster.machine(MAKER).set_isolated(true), reconnect, true);
+}
+
+#[test]
+fn a_gateway_that_dies_at_any_step_leaves_all_or_none() {
+    // The first begins as the owner of the catalog's shards too.
+    for node in [0, 1] {
+        // Its death fails the group only between its pause and its snapshot, which is a small part of the whole.
+        strike_in_steps(
+            4 * STEPS,
+            |cluster| cluster.machine(node).kill(),
+            async |cluster| restart(cluster, node).await,
+            false,
+        );
+    }
 }
 
 #[test]
