@@ -30,6 +30,10 @@ The checksum stays on the outside. A prune can then tell rot with no key, and ro
 | A key, after plain backups | Refused | A new chain, with a note. Nothing is lost by it |
 | Restoring a plain backup with a key | Ignore the key | Refused. The store could put a plain backup of its own in an encrypted one's place |
 
+## Its cost
+
+It was timed only at a load of about 200, where rounds differed by half. [The manual](../docs/encryption.md#speed) has the ranges. The command's CPU was the same with and without, since the cipher runs on a third of the bytes that zstd does. Encrypted restores took 0.94, 1.46 and 1.03 times as long as plain ones, and we didn't repeat that on a quiet machine.
+
 ## LUKS
 
 This machine's kernel has no device mapper, so the test runs in the test guest, on Debian's kernel and loop devices.

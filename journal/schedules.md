@@ -68,13 +68,27 @@ We also ran five nodes and two runners as processes, with days of 3 s and `7d,4w
 | Both kinds | With it | 216 | 0 | 13.9 s, by polling |
 | Runners' | With it | 218 | 0 | 18.5 s, by polling |
 | Both kinds | With it | 208 | 0 | 17.8 s |
+| None, in `s3s-fs`, for 20 days | With it | 76 | 0 | 20.5 s |
+| Both kinds | With the margin too | 210 | 0 | 18.8 s |
 
-The last is a period short, because a jump had begun one early. So a count that neither clock bears out now needs two periods more.
+The fourth is a period short, because a jump had begun one early. So a count that neither clock bears out now needs two periods more. The last is still most of a period short, which we didn't trace. A wrong clock that happens to agree with the count would do that.
+The S3 server was too slow for such days, so more than half of the runs were missed, and that trial says little of expiry in S3.
 
 Our first measure of a run's life polled the listings, which wait while a node is frozen. It gave 14 s where the runners' own logs give 18, and so can't say what the monotonic rule gained.
+
+## Size
+
+Three nodes and a runner shared two cores, with empty disks, two to a VM, and a schedule of snapshots. These are single runs of the tests' build.
+
+| Disks | Period | Until the runner knew them all | Watched for | VMs taken | The runner's CPU | Its peak memory |
+|--:|--:|--:|--:|--:|--:|--:|
+| 4,000 | 2 min | 10 s | 138 s | all 2,000 | 6.4 s | 48 MiB |
+| 40,000 | 1 h | 117 s | 216 s | 1,316, where an even spread gives 1,370 | 15 s | 101 MiB |
+
+A runner that starts asks each disk for its owner and its last run before it takes any. Backups weren't tried at that size.
 
 ## Not done
 
 - No time of day can be chosen: the window is the whole period.
 - A node has no metric of schedules, so a schedule that no runner has ever taken up raises no alert.
-- The unit has passed `systemd-analyze verify`, and hasn't been started under systemd. No schedule has been run against S3.
+- The unit has passed `systemd-analyze verify`, and hasn't been started under systemd.
