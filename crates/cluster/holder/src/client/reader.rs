@@ -93,6 +93,9 @@ impl Reader {
     pub fn read(self: &Rc<Self>, wanted: Wanted, sources: Sources) -> impl Future<Output = Outcome> + use<> {
         self.under_way.update(|count| count + 1);
         self.blocks_under_way.update(|count| count + wanted.blocks.len());
+        if wanted.blocks.len() > SHORT_READ_BLOCKS {
+            self.peers.note_long_read(wanted.blocks.len() * BLOCK_SIZE);
+        }
         let request = Rc::new(Request {
             reader: self.clone(),
             blocks: wanted.blocks.len(),
@@ -145,7 +148,8 @@ impl Reader {
                 // If all of them are on probation or behind, asking them all would only add to their load.
                 let has_better =
                     queueing.is_zero() && untried.iter().any(|&other| !self.peers.is_on_probation(other));
-                if !(has_better && self.peers.is_on_probation(node) && request.claim_hedge()) {
+                let is_doubled = has_better && self.peers.is_on_probation(node);
+                if !(is_doubled && request.claim_hedge(Duration::ZERO, Hedge::MIN)) {
                     break;
                 }
             }
@@ -182,8 +186,10 @@ impl Reader {
                 reply = rt.deadline(queued_until.min(rt.now() + Hedge::MAX), call.as_mut()).await;
             }
             // Only a long read can be put off, and it has a message to itself.
-            while reply.is_err() && !waiting(&requests).all(|request| this.hedge(&request)) {
-                reply = rt.timeout(hedge_delay, call.as_mut()).await;
+            while reply.is_err()
+                && !waiting(&requests).all(|request| this.hedge(&request, rt.now() - began, hedge_delay))
+            {
+                reply = rt.timeout(hedge_delay.min(Hedge::MAX), call.as_mut()).await;
             }
             // Even once others have served its reads, it is given a while to show how slow its holder is.
             while reply.is_err() {
@@ -222,9 +228,9 @@ impl Reader {
     }
 
     /// Says no if that has to be put off.
-    fn hedge(self: &Rc<Self>, request: &Rc<Request>) -> bool {
+    fn hedge(self: &Rc<Self>, request: &Rc<Request>, waited: Duration, usual: Duration) -> bool {
         if matches!(&*request.untried.borrow(), Sources::InOrder(nodes) if !nodes.is_empty()) {
-            if !request.claim_hedge() {
+            if !request.claim_hedge(waited, usual) {
                 return false;
             }
             self.hedged_reads.update(|count| count + 1);
@@ -257,18 +263,19 @@ fn checks(object: ObjectId, indices: &BlockMask, data: &BlockRuns) -> impl Itera
 }
 
 impl Request {
-    fn claim_hedge(&self) -> bool {
+    fn claim_hedge(&self, waited: Duration, usual: Duration) -> bool {
         if self.blocks <= SHORT_READ_BLOCKS {
             return true;
         }
         // One that has a part may need its third holder, and can't give its part back until then.
         let has_room = self.hedged_blocks.get() > 0 || self.reader.hedged_blocks.get() < HEDGED_BLOCKS_MAX;
-        if has_room {
+        let may = has_room && self.reader.peers.claim_long_hedge(self.blocks * BLOCK_SIZE, waited, usual);
+        if may {
             for count in [&self.hedged_blocks, &self.reader.hedged_blocks] {
                 count.update(|count| count + self.blocks);
             }
         }
-        has_room
+        may
     }
 
     async fn is_answered_by(&self, data: &BlockRuns) -> bool {

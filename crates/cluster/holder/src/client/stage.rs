@@ -75,7 +75,7 @@ impl Objects {
             second_copy_at = second_copy_at.or((staging.copies() >= COPIES - 1).then(|| rt.now()));
         }
         if let Some(at) = second_copy_at {
-            self.peers.note_last_copy(rt.now() - at);
+            self.peers.note_last_copy(at);
         }
         if staging.copies() >= needed {
             permit.delivered(rt.now());

@@ -4,7 +4,7 @@
 //! the node would work only on requests that nobody waits for any more. So a timeout runs from the last answer
 //! to a call that was ahead in the queue. There are only so many of those, so a lost call still times out.
 
-use std::cell::RefCell;
+use std::cell::{Cell, RefCell};
 use std::time::Duration;
 
 use kelpie_env::{Instant, Lane};
@@ -22,7 +22,11 @@ const REORDERING: Duration = Duration::from_secs(1);
 pub(crate) type Queue = (NodeId, Lane);
 
 #[derive(Default)]
-pub(crate) struct Backlogs(RefCell<Map<Queue, Backlog>>);
+pub(crate) struct Backlogs {
+    queues: RefCell<Map<Queue, Backlog>>,
+    /// Calls from before this time were slow because of an outage, and so say nothing of the next burst.
+    forgotten_at: Cell<Instant>,
+}
 
 /// Two of a lane's slow answers.
 #[derive(Clone, Copy)]
@@ -31,8 +35,6 @@ struct Backlog {
     slowest: Answer,
     /// A call that was made after both has been answered quickly, or most nodes are no longer late.
     has_emptied: bool,
-    /// They were slow because of an outage, and so say nothing of the next burst.
-    is_forgotten: bool,
 }
 
 #[derive(Clone, Copy)]
@@ -41,65 +43,64 @@ struct Answer {
     at: Instant,
 }
 
-impl Answer {
-    /// How long it took, unless it is old enough to be forgotten.
-    fn wait(self, now: Instant) -> Duration {
-        if now - self.at < MEMORY { self.at - self.asked_at } else { Duration::ZERO }
-    }
-}
-
 /// The queue that the call waits in, if it carries guests' data. Other calls' time limits are strict.
 pub(crate) fn queue_of(to: NodeId, kind: Kind, lane: Lane) -> Option<Queue> {
     matches!(kind.family(), Kind::Append | Kind::Stage | Kind::Merge | Kind::Read).then_some((to, lane))
 }
 
 impl Backlogs {
+    /// How long it took, unless it has been forgotten.
+    fn wait(&self, Answer { asked_at, at }: Answer, now: Instant) -> Duration {
+        if now - at < MEMORY && asked_at >= self.forgotten_at.get() { at - asked_at } else { Duration::ZERO }
+    }
+
     pub fn note_answer(&self, queue: Queue, asked_at: Instant, now: Instant) {
         if now - asked_at >= WAIT_MIN {
-            let (latest, mut all) = (Answer { asked_at, at: now }, self.0.borrow_mut());
-            let old = all.get(&queue).filter(|old| !old.is_forgotten).map(|old| old.slowest);
-            let slowest = old.filter(|old| old.wait(now) > latest.wait(now)).unwrap_or(latest);
-            all.insert(queue, Backlog { latest, slowest, has_emptied: false, is_forgotten: false });
-        } else if let Some(backlog) = self.0.borrow_mut().get_mut(&queue) {
+            let (latest, mut all) = (Answer { asked_at, at: now }, self.queues.borrow_mut());
+            let old = all.get(&queue).map(|old| old.slowest);
+            let slowest = old.filter(|&old| self.wait(old, now) > self.wait(latest, now)).unwrap_or(latest);
+            all.insert(queue, Backlog { latest, slowest, has_emptied: false });
+        } else if let Some(backlog) = self.queues.borrow_mut().get_mut(&queue) {
             backlog.has_emptied |= asked_at >= backlog.latest.at;
         }
     }
 
     /// The last time since which two nodes have each given a slow answer.
     pub fn last_shared_queueing(&self) -> Option<Instant> {
-        let all = self.0.borrow();
+        let all = self.queues.borrow();
         let answers = || all.iter().map(|(&(node, _), backlog)| (backlog.latest.at, node));
         let (_, latest) = answers().max()?;
         answers().filter(|&(_, node)| node != latest).map(|(at, _)| at).max()
     }
 
     pub fn longest_of_all(&self, now: Instant) -> Duration {
-        self.0.borrow().keys().map(|&queue| self.longest_wait(queue, now)).max().unwrap_or_default()
+        self.queues.borrow().keys().map(|&queue| self.longest_wait(queue, now)).max().unwrap_or_default()
     }
 
     /// For when the trouble that made most queues long is over.
-    pub fn note_emptied(&self, was_outage: bool) {
-        for backlog in self.0.borrow_mut().values_mut() {
-            backlog.has_emptied = true;
-            backlog.is_forgotten |= was_outage;
-        }
+    pub fn note_emptied(&self) {
+        self.queues.borrow_mut().values_mut().for_each(|backlog| backlog.has_emptied = true);
+    }
+
+    pub fn forget(&self, now: Instant) {
+        self.forgotten_at.set(now);
     }
 
     /// When a call that was made at `asked_at` last moved up in its queue.
     pub fn last_progress(&self, queue: Queue, asked_at: Instant) -> Instant {
-        let latest = self.0.borrow().get(&queue).map(|backlog| backlog.latest);
+        let latest = self.queues.borrow().get(&queue).map(|backlog| backlog.latest);
         let ahead = latest.filter(|answer| answer.asked_at <= asked_at + REORDERING);
         ahead.map_or(asked_at, |answer| answer.at.max(asked_at))
     }
 
     pub fn longest_wait(&self, queue: Queue, now: Instant) -> Duration {
-        let backlog = self.0.borrow().get(&queue).copied().filter(|backlog| !backlog.is_forgotten);
-        backlog.map_or(Duration::ZERO, |it| it.slowest.wait(now).max(it.latest.wait(now)))
+        let backlog = self.queues.borrow().get(&queue).copied();
+        backlog.map_or(Duration::ZERO, |it| self.wait(it.slowest, now).max(self.wait(it.latest, now)))
     }
 
     /// The same, but zero if the queue has since been seen to be short.
     pub fn standing_wait(&self, queue: Queue, now: Instant) -> Duration {
-        let has_emptied = self.0.borrow().get(&queue).is_none_or(|it| it.has_emptied);
+        let has_emptied = self.queues.borrow().get(&queue).is_none_or(|it| it.has_emptied);
         if has_emptied { Duration::ZERO } else { self.longest_wait(queue, now) }
     }
 }

@@ -17,6 +17,10 @@ use crate::{Inner, Peers};
 
 /// Shared trouble is over when there has been no sign of it for this long.
 pub(super) const QUIET: Duration = Duration::from_millis(500);
+/// An outage has no lulls to be deceived by, and TCP's back-off has already made it up to 0.8 s longer.
+const QUIET_AFTER_OUTAGE: Duration = Duration::from_millis(100);
+/// A shorter standstill may be the first burst of an overload.
+const PLAIN_STANDSTILL: Duration = Duration::from_millis(700);
 /// After a peer has turned out to be slow still. This is all that a node adds to real congestion.
 const RETIMING_PAUSE: Duration = Duration::from_millis(200);
 
@@ -63,9 +67,11 @@ impl Peers {
         loop {
             let (spell, now) = (trouble.spell.get().expect("only its watcher ends a spell"), self.rt().now());
             // Guests' own calls pause under overload, while they wait for write-back to free memory.
-            let end = spell.last_sign.max(timing.backlogs.last_shared_queueing().unwrap_or_default()) + QUIET;
+            let last_sign = spell.last_sign.max(timing.backlogs.last_shared_queueing().unwrap_or_default());
+            let is_plain_outage = spell.standstill >= PLAIN_STANDSTILL && self.is_outage(spell);
+            let end = last_sign + if is_plain_outage { QUIET_AFTER_OUTAGE } else { QUIET };
             if now < end {
-                self.rt().sleep_until(end).await;
+                self.rt().sleep_until(end.min(now + QUIET_AFTER_OUTAGE)).await;
             } else if timing.latencies.are_most_stalled() {
                 trouble.note_sign(now, Duration::ZERO);
             } else {
@@ -75,16 +81,21 @@ impl Peers {
         }
     }
 
+    /// Whether most of the longest wait passed with nothing answered at all, and so not in a queue.
+    fn is_outage(&self, spell: Spell) -> bool {
+        2 * spell.standstill > self.0.timing.backlogs.longest_of_all(self.rt().now())
+    }
+
     /// Overload comes in bursts, and what a gateway has learnt of queues keeps it from adding to the next. So that is
-    /// forgotten only after an outage, which is when most of the longest wait passed with nothing answered at all.
+    /// forgotten only after an outage.
     fn forget(&self, spell: Spell) {
-        let timing = &self.0.timing;
-        let was_outage = 2 * spell.standstill > timing.backlogs.longest_of_all(self.rt().now());
+        let (timing, now) = (&self.0.timing, self.rt().now());
         timing.latencies.forget_slow_calls();
-        timing.hedging.forget();
-        timing.backlogs.note_emptied(was_outage);
-        if was_outage {
-            timing.stores.forget();
+        timing.hedging.forget(now);
+        timing.backlogs.note_emptied();
+        if self.is_outage(spell) {
+            timing.backlogs.forget(now);
+            timing.stores.forget(now);
         }
     }
 

@@ -30,7 +30,7 @@ const SLOW: Duration = Duration::from_millis(100);
 const CENSUS_INTERVAL: Duration = Duration::from_millis(50);
 /// The kinds that guests wait for. Pings would mislead, since they go to the nodes that are late.
 const GUESTS_KINDS: [Kind; 4] = [Kind::Append, Kind::Stage, Kind::Read, Kind::Confirm];
-const WRITES_KINDS: [Kind; 2] = [Kind::Append, Kind::Stage];
+const WRITES_KINDS: [Kind; 3] = [Kind::Append, Kind::Stage, Kind::Merge];
 
 #[derive(Clone)]
 pub(super) struct Latencies(Rc<Inner>);
@@ -279,6 +279,12 @@ impl Latencies {
                 }
             });
         }
+    }
+
+    /// Write-back isn't timed, but its answers show that a drive is working through a queue.
+    pub fn note_merged(&self, node: NodeId) {
+        let now = self.0.rt.now();
+        self.with_node(node, |node| node.estimates.entry(Kind::Merge).or_default().last_answer = Some(now));
     }
 
     pub fn usual(&self, node: NodeId, kind: Kind) -> Duration {

@@ -58,23 +58,32 @@ impl Call for ProbeStore {
 
 /// A moving average that a few long waits can't drag far.
 #[derive(Default)]
-pub(super) struct Typical(Cell<Option<Duration>>);
+pub(super) struct Typical {
+    average: Cell<Option<Duration>>,
+    forgotten_at: Cell<Instant>,
+}
 
 impl Typical {
     const SMOOTHING: u32 = 32;
 
     pub fn get(&self) -> Option<Duration> {
-        self.0.get()
+        self.average.get()
     }
 
-    pub fn forget(&self) {
-        self.0.take();
+    /// Waits that are under way are forgotten too, since the first sample counts in full.
+    pub fn forget(&self, now: Instant) {
+        self.average.take();
+        self.forgotten_at.set(now);
     }
 
-    pub fn record(&self, sample: Duration) {
+    pub fn record(&self, began: Instant, now: Instant) {
+        if began < self.forgotten_at.get() {
+            return;
+        }
+        let sample = now - began;
         let old = self.get().unwrap_or(sample);
         let sample = sample.min(4 * old + Duration::from_millis(1));
-        self.0.set(Some((old * (Self::SMOOTHING - 1) + sample) / Self::SMOOTHING));
+        self.average.set(Some((old * (Self::SMOOTHING - 1) + sample) / Self::SMOOTHING));
     }
 }
 
@@ -95,9 +104,9 @@ pub(super) struct State {
 }
 
 impl State {
-    pub fn forget(&self) {
-        self.write_time.forget();
-        self.round_trip.forget();
+    pub fn forget(&self, now: Instant) {
+        self.write_time.forget(now);
+        self.round_trip.forget(now);
         self.suspects.borrow_mut().values_mut().for_each(|suspect| suspect.is_excused = true);
     }
 }
@@ -167,12 +176,13 @@ impl Stores {
     pub fn note_stored(&self, node: NodeId, sent_at: Instant) {
         let now = self.now();
         self.state().last_stored.borrow_mut().insert(node, now);
-        self.state().write_time.record(now - sent_at);
+        self.state().write_time.record(sent_at, now);
     }
 
     /// The same for write-back, which has a queue of its own there.
     pub fn note_merged(&self, node: NodeId, sent_at: Instant) {
         self.note_stored(node, sent_at);
+        self.peers.0.timing.latencies.note_merged(node);
         self.state().last_merged.borrow_mut().insert(node, self.now());
     }
 
@@ -241,7 +251,7 @@ impl Stores {
                 }
             };
         if is_answered {
-            self.state().round_trip.record(self.now() - sent_at);
+            self.state().round_trip.record(sent_at, self.now());
             self.state()
                 .pings
                 .borrow_mut()

@@ -26,6 +26,8 @@ enum Outage {
     SlowDrives,
     /// Messages arrive late, as they do over TCP.
     Blip,
+    /// The same, and each host's connections take another while to notice that it is over.
+    RaggedBlip,
     PausedGateway,
 }
 
@@ -47,6 +49,11 @@ enum Request {
 const REQUESTS: [Request; 4] = [Request::SmallWrite, Request::Burst, Request::StagedWrite, Request::Read];
 
 impl Outage {
+    /// From the end of [`suffer`](Self::suffer) until a second after the outage.
+    fn respite(self) -> Duration {
+        if matches!(self, Self::RaggedBlip) { 300 * MS } else { secs(1) }
+    }
+
     async fn suffer(self, cluster: &Cluster) {
         let machines = || cluster.nodes().map(|node| cluster.machine(node));
         match self {
@@ -65,6 +72,16 @@ impl Outage {
             Self::Blip => {
                 for left in (0..800).rev() {
                     machines().for_each(|machine| machine.set_extra_latency(MS * left / 2));
+                    cluster.sleep(MS).await;
+                }
+            }
+            Self::RaggedBlip => {
+                // The last of them is back 700 ms after the first.
+                for passed in 0..=1700 {
+                    for (node, machine) in (0..).zip(machines()).skip(1) {
+                        machine
+                            .set_extra_latency((MS * (1000 + 175 * (node - 1))).saturating_sub(MS * passed));
+                    }
                     cluster.sleep(MS).await;
                 }
             }
@@ -165,7 +182,7 @@ fn cost(nodes: usize, outage: Outage, rests: bool, fault: Fault, victim: usize) 
             outage.suffer(&cluster).await;
         };
         let harm = async {
-            cluster.sleep(secs(1)).await;
+            cluster.sleep(outage.respite()).await;
             harmed_at = cluster.rt().now();
             match fault {
                 Fault::Freeze => cluster.server(victim).process.pause(),
@@ -176,7 +193,7 @@ fn cost(nodes: usize, outage: Outage, rests: bool, fault: Fault, victim: usize) 
         if rests {
             load.during(trouble).await;
             let rest = async {
-                cluster.sleep(secs(1) + MS).await;
+                cluster.sleep(outage.respite() + MS).await;
                 load.during(cluster.sleep(secs(1))).await;
             };
             join(harm, rest).await;
@@ -216,6 +233,11 @@ fn so_it_does_a_second_after_all_drives_have_been_slow() {
 #[test]
 fn so_it_does_a_second_after_the_gateway_was_paused() {
     expect_faults_to_cost_a_hedge(6, Outage::PausedGateway);
+}
+
+#[test]
+fn so_it_does_a_second_after_a_blip_that_tcp_has_drawn_out() {
+    expect_faults_to_cost_a_hedge(6, Outage::RaggedBlip);
 }
 
 /// With enough hosts for slack that would last.
