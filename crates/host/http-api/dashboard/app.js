@@ -130,7 +130,7 @@ function drawTraffic() {
 }
 
 function drawHealth() {
-  const { health, nodes, problems, warnings } = status;
+  const { health, nodes, problems, warnings, next_step: next } = status;
   const total = (name) => nodes.reduce((sum, node) => sum + node[name], 0);
   const isCounted = (node) => node.reporting && node.drives.every(({ state }) => state !== "opening");
   const partly = nodes.every((node) => node.state === "out" || isCounted(node)) ? "" : "≥ ";
@@ -139,7 +139,8 @@ function drawHealth() {
   const isMeasured = space?.usable_bytes > 0;
   byId("health").className = `card banner ${health}`;
   byId("verdict").textContent = VERDICTS[health];
-  const lines = problems.length ? problems : ["Everything has three copies. Any two nodes may be lost."];
+  const advice = next ? [`Next: ${next.command}`, `Risk: ${next.risk}`] : [];
+  const lines = problems.length ? [...advice, ...problems] : ["Everything has three copies. Any two nodes may be lost."];
   byId("problems").replaceChildren(...[...lines, ...warnings].map((line) => el("li", {}, line)));
   byId("totals").replaceChildren(
     figure("Nodes up", `${nodes.filter((node) => node.state === "up").length} / ${nodes.length}`),
