@@ -9,7 +9,7 @@ OpenStack couldn't use Kelpie. A trial driver of 29 lines had passed 50 of Tempe
 **A volume is the disk with its label.** Going by the name would take a renamed disk for a deleted one, and leak it. Storing the disk's id in Cinder's database leaves a gap if the driver is killed after creating it. A label is set with the disk, and its UUID is never used again.
 So every operation lists by label, which asks every shard of the catalog. That wasn't timed among 40,000 disks. A token with a prefix would make volumes seem absent, so it is refused at the start.
 
-**A deletion is sent even if there is no disk.** Its refusal keeps a creation whose outcome was unknown from taking effect afterwards.
+**A creation that is held up can outlast its volume.** If Cinder gives it up and deletes the volume, it may yet make an unused disk with that label. At first a deletion was sent even if there was no disk, on the guess that its refusal would end the creation. A reader showed that such a refusal records nothing, so that went.
 
 **Devices after a reboot.** Nova's `local` volumes do nothing in `connect_volume`, and a hard reboot doesn't ask Cinder again. So after a host's reboot its VMs would never start. Cinder asks for statistics each minute, and the status has a number for each start of each node, so the driver then repeats `map` at the nodes that have started. Its own first call repeats it for every attached volume, one at a time.
 Having the device service map them at boot was only thought about. It would be quicker, but would change what `disk map` promises for Kubernetes too.

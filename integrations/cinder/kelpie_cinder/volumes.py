@@ -68,9 +68,8 @@ class Volumes:
             raise Error(f"{parent['name']} was renamed while it was being cloned; try again")
 
     def delete(self, volume: str) -> None:
-        # It is sent even if there is no disk, since its refusal keeps a creation that was cut short from taking effect.
         # Snapshots that Cinder didn't make aren't its to delete.
-        self._change(volume, lambda disk: (disk and self._trash) or "delete_keeping_snapshots", done_if="no_such_disk")
+        self._change(volume, lambda disk: disk and (self._trash or "delete_keeping_snapshots"))
 
     def extend(self, volume: str, size: int) -> None:
         self._command(volume, {"resize": {"size": size}})
