@@ -3,14 +3,11 @@
 //! A drive serves what it has been given more or less in order, so a guest's read or staged write waits for all the
 //! background work that is in it. While guests are about, that work therefore goes a little at a time. It is never
 //! stopped, and goes at full depth once it has been held back for long, or the writer has a backlog.
-//!
-//! Other nodes' repairs each have several fetches under way, so their reads are bounded together, for the whole drive.
 
 use std::cell::Cell;
 use std::time::Duration;
 
 use kelpie_env::{Instant, Rt};
-use tokio::sync::Semaphore;
 
 use crate::pages::MIB;
 
@@ -20,13 +17,6 @@ const GUEST_MEMORY: Duration = Duration::from_millis(20);
 const HELD_BACK_MAX: Duration = Duration::from_millis(20);
 /// A drive with anything to spare ends an operation in a fraction of this.
 const STALL_MIN: Duration = Duration::from_millis(15);
-/// While guests are about, fewer exports are read at once if one takes longer than this, down to one.
-const EXPORT_TIME_MAX: Duration = Duration::from_millis(2);
-const EXPORTS_AT_ONCE_MAX: u32 = 64;
-/// A queue of exports would build up in any lull, so for them guests are about for longer.
-const EXPORTS_GUEST_MEMORY: Duration = Duration::from_secs(1);
-/// An export goes out of turn after this long. That is a floor for repair, and lets others pass one that hangs.
-const EXPORT_WAIT_MAX: Duration = Duration::from_millis(100);
 
 /// How much one transfer may have in the drive.
 #[derive(Clone, Copy)]
@@ -53,40 +43,18 @@ pub enum Waiter {
 
 pub struct Precedence {
     rt: Rt,
-    last_guest: Cell<Option<Instant>>,
+    guests_until: Cell<Instant>,
     is_behind: Cell<bool>,
     last_stall: Cell<Option<Instant>>,
-    exports: Semaphore,
-    /// How many of those permits one export takes.
-    export_cost: Cell<u32>,
 }
 
 impl Precedence {
     pub fn new(rt: Rt) -> Self {
-        let (last_guest, is_behind, last_stall) = Default::default();
-        let (exports, export_cost) = (Semaphore::new(EXPORTS_AT_ONCE_MAX as usize), Cell::new(1));
-        Self { rt, last_guest, is_behind, last_stall, exports, export_cost }
+        Self { rt, guests_until: Cell::default(), is_behind: Cell::default(), last_stall: Cell::default() }
     }
 
     pub fn note_guest(&self) {
-        self.last_guest.set(Some(self.rt.now()));
-    }
-
-    fn had_guest_within(&self, period: Duration) -> bool {
-        self.last_guest.get().is_some_and(|at| self.rt.now() - at < period)
-    }
-
-    /// Reads one chunk for another node, when its turn has come.
-    pub async fn export<T>(&self, read: impl Future<Output = T>) -> T {
-        if !self.had_guest_within(EXPORTS_GUEST_MEMORY) {
-            return read.await;
-        }
-        let _turn = self.rt.timeout(EXPORT_WAIT_MAX, self.exports.acquire_many(self.export_cost.get())).await;
-        let (began, outcome) = (self.rt.now(), read.await);
-        let is_slow = self.rt.now() - began > EXPORT_TIME_MAX;
-        self.export_cost
-            .update(|cost| if is_slow { cost * 2 } else { cost * 3 / 4 }.clamp(1, EXPORTS_AT_ONCE_MAX));
-        outcome
+        self.guests_until.set(self.rt.now() + GUEST_MEMORY);
     }
 
     /// Says whether the writer's present batch shows a backlog.
@@ -112,10 +80,8 @@ impl Precedence {
             self.note_guest();
             return Depth::FULL;
         }
-        match self.had_guest_within(GUEST_MEMORY)
-            && self.rt.now() - began < HELD_BACK_MAX
-            && !self.is_behind.get()
-        {
+        let now = self.rt.now();
+        match now < self.guests_until.get() && now - began < HELD_BACK_MAX && !self.is_behind.get() {
             true => Depth::BESIDE_GUESTS,
             false => Depth::FULL,
         }

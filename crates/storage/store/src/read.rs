@@ -193,16 +193,13 @@ impl Store {
         from: (u16, Position),
         bytes_max: usize,
     ) -> Result<Export, ReadError> {
-        let read = async {
-            loop {
-                let _reading = self.shared.gauge.reading();
-                let (export, entries) = self.choose_export(object, except, from, bytes_max).await?;
-                if let Some(blocks) = self.blocks(object, &entries, Via::PageCache).await {
-                    return Ok(Export { blocks, ..export });
-                }
+        loop {
+            let _reading = self.shared.gauge.reading();
+            let (export, entries) = self.choose_export(object, except, from, bytes_max).await?;
+            if let Some(blocks) = self.blocks(object, &entries, Via::PageCache).await {
+                return Ok(Export { blocks, ..export });
             }
-        };
-        self.shared.data.precedence.export(read).await
+        }
     }
 
     /// One step of an export without its blocks, and the entries for those.
