@@ -19,6 +19,7 @@ Each has the problem, the options and their figures, what was chosen, and what w
 | [opening-disks](opening-disks.md) | the gateway takes an idle log itself, and 72 calls become 24 |
 | [reads-without-leases](reads-without-leases.md) | each read asks the keepers, since a clock can stop |
 | [resting-leases](resting-leases.md) | idle disks cost no messages, and overload makes no more work |
+| [capped-drive](capped-drive.md) | a budget for hedges of long reads, and what else was tried for a drive at its limit |
 | [shared-trouble](shared-trouble.md) | forgetting an outage of all hosts, without a storm of hedges under overload |
 | [hedging-and-delay](hedging-and-delay.md) | how many keepers to ask, and when to write back |
 | [stopped-logs](stopped-logs.md) | a log that can't be replayed stops one disk |

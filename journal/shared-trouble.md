@@ -53,6 +53,16 @@ It took any 200 ms without a stored write for an outage. Under overload that hap
 
 We had suspected the rule for stragglers, and that was wrong.
 
+## On real TCP
+
+Both outside scripts showed nothing in four runs, all from before this section's changes. In `freeze-after-blip:tmpfs --quick` on four busy cores, the longest wait that ended after the freeze was 3.2 to 3.3 s under 0.3.0 and 1.2 to 1.5 s after, in three runs each.
+TCP's back-off draws a blip of 1 s out to 1.7, so the half second ended after the freeze. One run's timeline had waits of 570 ms that began then. `TCP_THIN_LINEAR_TIMEOUTS` changed nothing, in three runs.
+
+So an outage is now forgotten 100 ms after its last sign, with the waits that are still under way. At first that failed both tests of overload, on complaints. It now takes a standstill of 700 ms, and write-back's answers count as progress.
+The simulator's drawn-out blip then costs under 15 ms, where a read took 251. **The real row wasn't run again.**
+
+`overload::busy_drives_cost_only_time` is marginal. With forgetting switched off and the rule for stragglers on, it failed on a complaint of three copies, so a change of schedule can flip it. Why write-back goes round a holder there wasn't traced.
+
 ## What is left
 
 - After a long queue, and not an outage, a burst's hedge takes 13 ms and not 5. Write-back still bears a silent holder for twice that queue, for 10 s. So do writes if two keepers fall silent together.
