@@ -45,3 +45,7 @@ The places that do need everybody: blind deletes, the search for a migration's s
 The main number is there too, from three pairs of runs in turn on three shared cores, at a load of 26 to 41. The gateway-only node was worse after the freeze in all three, by 13, 1.5 and 0.5 ms. Before the freeze the pairs differ by more than that in both directions, so the noise is larger than any difference. It wasn't measured on quiet cores, or across a real network.
 
 The first 96 seeds of `--gateways` passed, and so did nine of ten scripted tests at their first run. The tenth gave three orders with no pause, through nodes that lacked the last one's epoch, which was the test's mistake.
+
+## A miss
+
+A cluster with no gateway was meant to keep every seed's schedule, and doesn't: the traces of plain seeds 0 to 11 all differ from those of the commit before. No message or stored byte was added. The likely cause is that each start now lists its folder once more, to look for the role, and the simulator draws a time for that. That wasn't confirmed, and it was found only after the change was in.
