@@ -25,6 +25,9 @@ use crate::timeouts::{CLOSE_TIMEOUT, REST};
 
 /// For each drive.
 const BYTES_PER_SECOND: u64 = 200 << 20;
+/// A sleep lasts a millisecond or two at least, which is far longer than one step's share. With nothing saved up, the
+/// pace would be a step for each tick of the timer: 8 MB a second at most, if copies are small.
+const BURST: Duration = Duration::from_millis(10);
 const NOTE: &str = "change-times";
 
 async fn change_times(folder: &dyn Folder) -> Option<Vec<u8>> {
@@ -121,7 +124,7 @@ impl Drives {
     }
 
     async fn read_all_copies(&self, volume: &Volume) {
-        let pacer = Pacer::new(self.rt.clone(), Duration::ZERO);
+        let pacer = Pacer::new(self.rt.clone(), BURST);
         // A list of millions would hold up the thread, and take more memory than the store.
         for partition in volume.store.partitions() {
             // Write-back moves staged blocks, unread, into objects of the same partition, which may be new.
