@@ -1,0 +1,17 @@
+# Bug 3804: a gateway-only node that receives no large packets is never marked sick
+
+Status: open.
+
+Harm: stop.
+
+Known issue: A gateway-only node whose link drops large packets stays up, and `status` says nothing. Its guests get errors, and `attach --force` elsewhere can take a minute or fail. Stop that node, or mend its link. No data is lost. No test repeats it.
+
+## How it showed
+
+In [an outside test](../pairs-of-faults.md), a host dropped incoming packets of over 1,200 bytes. After 50 s its guest had had errors, and health was `ok` with no warning. A storage node was down by then, with the cause named. That breaks O7.
+
+`attach --force` at another node mostly took 1 to 5 s. It took 6 to 9 s in three runs, and exited 3 in two, whose guests waited 42 and 53 s. In those the node had just been restarted, or had just been reached through a relay, and so had to take its log again. That breaks S3.
+
+## Cause
+
+By reading: only neighbours on the ring exchange data, and a gateway-only node isn't on it. So the rules for `Sickness::Network` in `log/takeover.rs` and `log/incumbent.rs` never apply to one. That it then keeps the log from its rivals is a guess.
