@@ -185,6 +185,7 @@ Each has the problem, the options and their figures, what was chosen, and what w
 | [folder-checks](folder-checks.md) | anchors, restores, given-up hosts and the upgrade to 0.4.0, tested from outside |
 | [outside-data-path](outside-data-path.md) | the stamped log, the short path, moves between threads and an upgrade, under power cuts |
 | [outside-layout-and-drivers](outside-layout-and-drivers.md) | striped disks, the drivers' API, devices, and restores around a running node |
+| [outside-schedules](outside-schedules.md) | months of schedules under faults and wrong clocks, the trash, and tampered backups |
 | [pairs-of-faults](pairs-of-faults.md) | broken links, new addresses, dead log devices and gateway-only nodes, two at a time |
 | [documents-and-promises](documents-and-promises.md) | where the manual of 0.2.0 contradicted or narrowed a promise, and what became of each |
 | [audit-results](audit-results.md) | runs up to the last release, with power cuts on separate machines |
