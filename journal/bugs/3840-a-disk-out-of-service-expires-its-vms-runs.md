@@ -1,26 +1,21 @@
-# Bug 3840: a disk that is out of service lets its VM's runs expire
+# Bug 3840: runs of part of a VM expire every backup of the whole VM
 
-Status: open.
-
-Harm: data.
-
-Known issue: If a schedule knows a VM's disks only by their `--owner`, and a runner starts while one of them is out of service, the others are taken without it. Those runs count as whole, so the last backups of the whole VM expire. Give every disk the label `vm`. No test repeats it.
+Status: fixed.
 
 ## How it showed
 
-In [an outside check](../outside-schedules.md), with twelve nodes, and a schedule of backups with `--every 3s --keep 9s`. Three nodes were killed, which left the catalog in service and stopped one disk of each of two VMs. Nothing expired until the runner was restarted.
-
-| The VM is known by | Its stopped disk's backups, 50 s later | Its other disk's |
-|---|---|---|
-| Its owner | `r3-d2`, `r4-d2`, `r5-d2` | `r10-d1`, `r11-d1`, `r12-d1` |
-| The label `vm` | `r3-d2`, `r4-d2`, `r5-d2` | The same |
-
-So no run of the first VM was left, just when its owner might need one. That breaks E2 and E3.
+An outside test restarted a runner while one disk of a VM was out of service. The VM was grouped by its reservations' owner. Its other disk was then taken alone, and every backup that it had in common with the first was pruned, just when those were needed. That broke E3. No release had it.
 
 ## Cause
 
-Unknown is taken for absent. `plan::look` leaves out a disk that doesn't answer, so `group` finds no owner for it, and makes it a VM of its own. `complete_runs` allows for such runs only once the disk is back among the VM's.
+Unknown was taken for absent. A runner learns a disk's owner by asking the disk, so one that didn't answer was no part of the VM. Runs of the one disk that was left counted as whole, and as followers of the runs of two. A stopped VM, which has no reservations, looks the same.
 
-## What might mend it
+## Fix
 
-A listing shows that the disk is reserved. While such a disk's owner is unknown, a runner could expire nothing whose `disks` is more than the VM now has. That wasn't tried.
+A run now names its disks, by a hash. It expires only if all its disks are among those that are being judged, or behind runs of the very same disks. So a VM that loses a disk for good keeps the last runs that had it, until an operator prunes them.
+
+Expiring nothing while any disk is unknown was only thought about. One stopped disk would then fill the store for 40,000, and it wouldn't cover a stopped VM.
+
+## Tests
+
+`runs_of_fewer_disks_never_take_the_place_of_the_whole_vms`. It wasn't run without the fix; the outside test's script was.

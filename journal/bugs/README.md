@@ -787,8 +787,8 @@ Each bug that isn't fixed is among the [known issues](../../README.md#known-issu
 | [3803](3803-a-rolling-restart-stops-a-gateway-for-good.md) | a rolling restart stops a gateway-only node that can't start again | **open** |
 | [3804](3804-a-gateway-only-node-is-never-marked-sick.md) | a gateway-only node that receives no large packets is never marked sick | **open** |
 | [3805](3805-the-warning-ends-once-the-node-is-out.md) | the status stops saying that a node without its log device serves guests, once that is out | **open** |
-| [3840](3840-a-disk-out-of-service-expires-its-vms-runs.md) | a disk that is out of service lets its VM's runs expire | **open** |
-| [3841](3841-one-run-taken-twice.md) | a schedule takes one run twice, and keeps a part of each | **open** |
-| [3842](3842-a-stopped-vms-disks-share-a-run.md) | a stopped VM's disks are taken at different times, under one run | **open** |
+| [3840](3840-a-disk-out-of-service-expires-its-vms-runs.md) | runs of part of a VM expire every backup of the whole VM | fixed |
+| [3841](3841-one-run-taken-twice.md) | backups with the same `run` can be of two instants | fixed |
+| [3842](3842-a-stopped-vms-disks-share-a-run.md) | disks that were taken one by one have the same `run` | fixed |
 
 <!-- End of the list. -->

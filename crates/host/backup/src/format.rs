@@ -311,6 +311,11 @@ pub struct Run {
     /// How many periods have had a run of the VM.
     pub serial: u64,
     pub disks: u64,
+    /// A hash of which disks it is of. They take a name all together, so snapshots that agree on all of the above and
+    /// this are of one instant.
+    pub vm: u32,
+    /// A hash of its very snapshots, since a name can be taken again once they have gone. Only backups have it.
+    pub instant: u32,
 }
 
 /// Says that a key's holder wrote something.

@@ -77,6 +77,7 @@ impl Job<'_> {
         // One disk's failure stops neither the others' backups, nor the expiry that bounds its own snapshots.
         let mut failure = None;
         if let Some(repository) = &repository {
+            let run = run.of_backups(all.iter().zip(&places).map(|(taken, &place)| &taken[place].1));
             for (nth, (disk, &place)) in disks.iter().zip(&places).enumerate() {
                 match Box::pin(self.back_up(repository, disk, run, &all[nth][place].1)).await {
                     Ok(()) => {
@@ -118,8 +119,8 @@ impl Job<'_> {
             return Ok(self.adopt(run, all));
         }
         let mut latest = all.iter().filter_map(|taken| Some(taken.last()?.0)).max_by_key(|run| run.serial);
+        let identities = Vec::from_iter(disks.iter().map(Disk::identity));
         if let (None, Some(repository)) = (latest, repository) {
-            let identities = Vec::from_iter(disks.iter().map(Disk::identity));
             // Damage in the store must not keep a new backup from being made.
             latest = match latest_backed_up(repository, &identities, self.schedule).await {
                 Err(error) if error.is_damage() => None,
@@ -127,7 +128,7 @@ impl Job<'_> {
             };
         }
         let known_for = latest.map_or(Duration::ZERO, |it| self.note_serial(it.serial));
-        let mut run = Run::after(latest, known_for, self.schedule, self.period, disks.len());
+        let mut run = Run::after(latest, known_for, self.schedule, self.period, &identities);
         // A runner whose clock differs may have taken another since.
         if is_shared(&all, &run) {
             return Ok(self.adopt(run, all));

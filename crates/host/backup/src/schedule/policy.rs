@@ -36,9 +36,9 @@ pub struct Expired {
 
 /// `disks` has a list for each disk of one VM, oldest first, and `period` is when the present one began, by the runner's clock.
 pub fn expired(schedule: &Schedule, period: u64, disks: &[Vec<Point>]) -> Vec<Vec<Expired>> {
-    let complete = complete_runs(disks);
+    let (complete, in_sight) = (complete_runs(disks), runs_in_sight(disks));
     let of_disk = |points: &Vec<Point>| {
-        let judge = Judge { schedule, period, points, complete: &complete };
+        let judge = Judge { schedule, period, points, complete: &complete, in_sight: &in_sight };
         // For each rule but the first, those that it keeps as the first of their periods.
         let (mut firsts, mut expired) = (vec![Vec::new(); schedule.keep.len() - 1], Vec::new());
         for place in 0..points.len() {
@@ -75,11 +75,23 @@ fn complete_runs(disks: &[Vec<Point>]) -> BTreeSet<Run> {
     holders.iter().filter(|(run, holders)| is_complete(run, holders)).map(|(&run, _)| run).collect()
 }
 
+/// Those that have no disk but these. A VM may seem to have fewer than it has, as when one of them doesn't answer.
+fn runs_in_sight(disks: &[Vec<Point>]) -> BTreeSet<Run> {
+    let mut counts = BTreeMap::<Run, u64>::new();
+    for points in disks {
+        BTreeSet::from_iter(points.iter().map(|it| it.run))
+            .into_iter()
+            .for_each(|it| *counts.entry(it).or_default() += 1);
+    }
+    counts.into_iter().filter(|&(run, count)| count >= run.disks).map(|(run, _)| run).collect()
+}
+
 struct Judge<'a> {
     schedule: &'a Schedule,
     period: u64,
     points: &'a [Point],
     complete: &'a BTreeSet<Run>,
+    in_sight: &'a BTreeSet<Run>,
 }
 
 impl Judge<'_> {
@@ -90,7 +102,10 @@ impl Judge<'_> {
     /// `None` if some rule keeps it. `stand_ins` has an answer for each rule but the first.
     fn witnesses(&self, place: usize, stand_ins: &[Option<usize>]) -> Option<Vec<usize>> {
         let point = &self.points[place];
-        let mut witnesses = Vec::from_iter(point.later.iter().copied().filter(|&it| self.counts(it)));
+        // A follower must be known to have every disk that this run had.
+        let covers = |it: usize| self.in_sight.contains(&point.run) || self.points[it].run.vm == point.run.vm;
+        let mut witnesses =
+            Vec::from_iter(point.later.iter().copied().filter(|&it| self.counts(it) && covers(it)));
         let followers = BTreeSet::from_iter(witnesses.iter().map(|&it| self.points[it].run));
         let newest = witnesses.iter().map(|&it| &self.points[it]).max_by_key(|it| it.run.serial)?;
         let age = self.age(point, newest);

@@ -19,13 +19,20 @@ impl Run {
         known_for: Duration,
         schedule: &Schedule,
         period: u64,
-        disks: usize,
+        identities: &[String],
     ) -> Self {
         // Jobs don't start exactly a period apart.
         let has_passed = known_for >= Duration::from_secs(schedule.every) * 3 / 4;
         let is_next = |it: Self| has_passed || period.checked_sub(it.period) == Some(schedule.every);
         let serial = latest.map_or(1, |it| it.serial.saturating_add(is_next(it).into()));
-        Self { schedule: schedule.id, period, serial, disks: disks as u64 }
+        let (disks, vm) = (identities.len() as u64, short_hash(identities));
+        Self { schedule: schedule.id, period, serial, disks, vm, instant: 0 }
+    }
+
+    /// What the backups of these snapshots of the run have in common.
+    pub(crate) fn of_backups<'a>(self, snapshots: impl Iterator<Item = &'a SnapshotInfo>) -> Self {
+        let each = snapshots.map(|it| format!("{} {}", it.created, it.content_id));
+        Self { instant: short_hash(&Vec::from_iter(each)), ..self }
     }
 
     /// Only the label says whose a snapshot is. The rest is in its name, since the catalog indexes every label.
@@ -33,19 +40,26 @@ impl Run {
         snapshot.labels.get(SCHEDULE_LABEL).filter(|&id| *id == schedule.id.to_string())?;
         let (rest, disks) = snapshot.name.rsplit_once("-d")?;
         let (rest, serial) = rest.rsplit_once("-r")?;
+        let (rest, vm) = rest.rsplit_once("-v")?;
         let time = rest.strip_prefix(&schedule.name)?.strip_prefix('-')?;
         let period =
             humantime::parse_rfc3339(&time.replace('.', ":")).ok()?.duration_since(UNIX_EPOCH).ok()?;
-        let (serial, disks) = (serial.parse().ok()?, disks.parse().ok()?);
-        Some(Self { schedule: schedule.id, period: period.as_secs(), serial, disks })
+        let (serial, disks, vm) =
+            (serial.parse().ok()?, disks.parse().ok()?, u32::from_str_radix(vm, 16).ok()?);
+        Some(Self { schedule: schedule.id, period: period.as_secs(), serial, disks, vm, instant: 0 })
     }
 
     /// Runners that race for a run choose the same, so only one takes it.
     pub(super) fn snapshot_name(&self, schedule: &Schedule) -> String {
         let time =
             humantime::format_rfc3339_seconds(UNIX_EPOCH + Duration::from_secs(self.period.min(END_OF_9999)));
-        format!("{}-{}-r{}-d{}", schedule.name, time.to_string().replace(':', "."), self.serial, self.disks)
+        let (time, Self { vm, serial, disks, .. }) = (time.to_string().replace(':', "."), self);
+        format!("{}-{time}-v{vm:08x}-r{serial}-d{disks}", schedule.name)
     }
+}
+
+fn short_hash(parts: &[String]) -> u32 {
+    u32::from_str_radix(&digest(&parts.join("\n"), 8), 16).expect("a digest is in hex")
 }
 
 /// Every runner chooses the same, and no other snapshot's backup has it.

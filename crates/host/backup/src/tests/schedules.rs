@@ -45,7 +45,7 @@ impl Vm {
             Duration::from_secs(days * DAY),
             &schedule,
             period,
-            2,
+            &["a".into(), "b".into()],
         ));
         if run.serial != serial {
             self.seen[runner] = (run.serial, day);
@@ -134,7 +134,14 @@ fn a_run_needs_its_followers_and_all_three_ages() {
     // Each has the days by which the count, the runner's clock and the nodes' clocks move on from one run to the next.
     let expires = |followers: u64, [count, runner, nodes]: [u64; 3]| {
         let point = |nth: u64| Point {
-            run: Run { schedule: 1, period: nth * runner * DAY, serial: nth * count, disks: 1 },
+            run: Run {
+                schedule: 1,
+                period: nth * runner * DAY,
+                serial: nth * count,
+                disks: 1,
+                vm: 1,
+                instant: 0,
+            },
             created: nth * nodes * DAY,
             is_whole: true,
             later: (nth as usize + 1..=followers as usize).collect(),
@@ -151,6 +158,50 @@ fn a_run_needs_its_followers_and_all_three_ages() {
     assert!([[0, 99, 99], [99, 0, 99], [99, 99, 0]].into_iter().all(|steps| !expires(3, steps)));
 }
 
+/// Each has its day, and the disks that it was taken with. Gives the days that expire on each disk.
+fn expiring(disks: &[&[(u64, &str)]], today: u64) -> Vec<Vec<u64>> {
+    let schedule = schedule(&[(2, 1)]);
+    let points = |runs: &&[(u64, &str)]| {
+        let point = |(place, &(day, members)): (usize, &(u64, &str))| {
+            let identities = Vec::from_iter(members.chars().map(String::from));
+            let run =
+                Run { serial: day, ..Run::after(None, Duration::ZERO, &schedule, day * DAY, &identities) };
+            Point { run, created: day * DAY, is_whole: true, later: (place + 1..runs.len()).collect() }
+        };
+        runs.iter().enumerate().map(point).collect()
+    };
+    let verdicts = expired(&schedule, today * DAY, &Vec::from_iter(disks.iter().map(points)));
+    verdicts.iter().zip(disks).map(|(all, runs)| all.iter().map(|it| runs[it.place].0).collect()).collect()
+}
+
+/// Bug 3840.
+#[test]
+fn runs_of_fewer_disks_never_take_the_place_of_the_whole_vms() {
+    let mut first = vec![(1, "ab"), (2, "ab"), (3, "a"), (4, "a"), (5, "a"), (6, "a")];
+    assert_eq!(expiring(&[&first], 6), [[3, 4]]);
+    // Nor do those of as many, if another has joined.
+    let swapped = [(1, "ab"), (2, "ac"), (3, "ac"), (4, "ac")];
+    assert_eq!(expiring(&[&swapped, &swapped[1..]], 4), [[2], [2]]);
+
+    first.extend([(7, "ab"), (8, "ab")]);
+    let second = [(1, "ab"), (2, "ab"), (7, "ab"), (8, "ab")];
+    assert_eq!(expiring(&[&first, &second], 8), [vec![1, 2, 3, 4, 5, 6], vec![1, 2]]);
+}
+
+/// Bugs 3841 and 3842.
+#[test]
+fn runs_of_one_period_differ_unless_they_are_of_the_same_snapshots() {
+    let of = |disk: &str| Run::after(None, Duration::ZERO, &schedule(&[(2, 1)]), DAY, &[disk.into()]);
+    assert_ne!(of("a"), of("b"));
+    let taken = |content_id: &str| {
+        let snapshot =
+            serde_json::json!({"name": "s", "size": 0, "created": 0, "clones": 0, "content_id": content_id});
+        of("a").of_backups([serde_json::from_value(snapshot).unwrap()].iter())
+    };
+    assert_eq!(taken("first"), taken("first"));
+    assert_ne!(taken("first"), taken("again"));
+}
+
 /// Changes a block, and backs the disk up as that day's run of a schedule.
 async fn back_up(disk: &MemoryDisk<'_>, repository: &Repository, schedule: u64, day: u64, disks: u64) -> Id {
     disk.state.borrow_mut().image[day as usize] += 1;
@@ -159,7 +210,7 @@ async fn back_up(disk: &MemoryDisk<'_>, repository: &Repository, schedule: u64, 
     disk.state.borrow_mut().snapshots.last_mut().unwrap().0.created = day * DAY;
     let mut creation = Creation::new(repository, "vm", &|_, _| {});
     (creation.snapshot, creation.trusts_store) = (Some(&*snapshot), true);
-    creation.run = Some(Run { schedule, period: day * DAY, serial: day, disks });
+    creation.run = Some(Run { schedule, period: day * DAY, serial: day, disks, vm: 1, instant: 0 });
     let name = format!("{}-{schedule}-{day}", disk.state.borrow().id);
     Box::pin(creation.back_up(disk, &name, false)).await.unwrap().manifest.increment
 }
