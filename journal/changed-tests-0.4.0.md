@@ -155,3 +155,12 @@ The author of these changes wrote these rows.
 | `three_hosts_go_on_without_the_missing_ones_…`, on real processes | It also checks the next step. |
 | `many_drives::a_node_outlives_the_drive_of_its_data_folder` | It is no longer expected to fail, after [bug 2482](bugs/2482-data-drive-ends-its-node.md). Its body is unchanged |
 | The nemesis's budget, and the membership tests' `is_settled` and `state` | They tell [gateway-only nodes](gateway-only.md) from storage nodes. With none, as in every earlier test and kind of seed, they count what they did |
+
+## Two scripts that met the catalog's shards by chance
+
+The author of these changes wrote these rows.
+
+| Test | Change, and why it is as strict |
+|---|---|
+| `message_loss::a_large_cluster_reports_ok_nearly_every_time` | It failed for [bug 3870](bugs/3870-health-dips-while-shards-change-hands.md), which needs no lost message. Unchanged but for its name, it is one of that bug's expected failures. The test of this name now begins 4 s later, once the founder has handed over, with the same seed, loss, 50 statuses and limit of 2. |
+| `old_sets::dates::a_deposed_writer_that_wakes_…` | It pauses a writer and two keepers, and waits for health. In seed 0 those three had become keepers of one shard, which then rightly waits for them. The writer is now the first node that shares neither a shard nor the voters' set with both. Seeds, steps and assertions are the same. **It no longer shows bug 280:** with `begin_move` made to date both sets, it passes, and so did the unchanged test at `808a89dd`. Why is not traced. |

@@ -790,5 +790,6 @@ Each bug that isn't fixed is among the [known issues](../../README.md#known-issu
 | [3840](3840-a-disk-out-of-service-expires-its-vms-runs.md) | runs of part of a VM expire every backup of the whole VM | fixed |
 | [3841](3841-one-run-taken-twice.md) | backups with the same `run` can be of two instants | fixed |
 | [3842](3842-a-stopped-vms-disks-share-a-run.md) | disks that were taken one by one have the same `run` | fixed |
+| [3870](3870-health-dips-while-shards-change-hands.md) | health leaves `ok` while the founder hands over the catalog's shards | **open** |
 
 <!-- End of the list. -->

@@ -9,18 +9,44 @@ use crate::rig::*;
 const ONE_PERCENT: f64 = 0.01;
 
 /// Health needs a report from every node, so one try at each would hardly ever be enough.
+async fn expect_ok_nearly_every_time(cluster: &Cluster) {
+    let epoch = cluster.until_healthy(RECOVERY).await.epoch;
+    cluster.world.set_conditions(Conditions::faulty(ONE_PERCENT));
+    let mut complaints = Vec::new();
+    for _ in 0..50 {
+        let status = cluster.any_server().await.status().await.unwrap();
+        assert_eq!(status.epoch, epoch, "a node was marked down");
+        complaints.extend((status.health != Health::Ok).then_some(status.problems));
+    }
+    assert!(complaints.len() <= 2, "{complaints:?}");
+}
+
 #[test]
 fn a_large_cluster_reports_ok_nearly_every_time() {
     Cluster::simulate(1, Layout::of(100), async |cluster| {
-        let epoch = cluster.until_healthy(RECOVERY).await.epoch;
-        cluster.world.set_conditions(Conditions::faulty(ONE_PERCENT));
-        let mut complaints = Vec::new();
-        for _ in 0..50 {
+        // The founder gives up the catalog's shards within two seconds of the first `ok`.
+        cluster.sleep(QUIET).await;
+        expect_ok_nearly_every_time(&cluster).await;
+    });
+}
+
+// Known issue: bug 3870.
+#[test]
+#[should_panic(expected = "shards have no owner")]
+fn a_large_cluster_that_has_just_formed_reports_ok_nearly_every_time() {
+    Cluster::simulate(1, Layout::of(100), async |cluster| expect_ok_nearly_every_time(&cluster).await);
+}
+
+// Known issue: bug 3870.
+#[test]
+#[should_panic(expected = "shards have no owner")]
+fn a_new_cluster_that_loses_no_message_stays_ok() {
+    Cluster::simulate(0, Layout::of(12), async |cluster| {
+        for _ in 0..100 {
             let status = cluster.any_server().await.status().await.unwrap();
-            assert_eq!(status.epoch, epoch, "a node was marked down");
-            complaints.extend((status.health != Health::Ok).then_some(status.problems));
+            assert_eq!(status.health, Health::Ok, "{:?}", status.problems);
+            cluster.sleep(secs(1) / 20).await;
         }
-        assert!(complaints.len() <= 2, "{complaints:?}");
     });
 }
 

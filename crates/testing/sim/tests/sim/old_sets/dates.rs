@@ -6,6 +6,19 @@ use kelpie_sim::Guest;
 
 use super::*;
 
+/// The first node but the `keepers` that the cluster can lose together with two `others`. Health would never be ok
+/// without three of the voters, or of a catalog shard's keepers.
+async fn node_that_can_sleep_with(cluster: &Cluster, others: &[usize], keepers: &[usize]) -> usize {
+    let voters = cluster.server(0).status().await.unwrap().voters;
+    let mut sets = vec![voters.iter().map(|name| cluster.index_of(name)).collect()];
+    for shard in 0..kelpie_catalog::SHARDS {
+        sets.push(homes_of_log(cluster, 0, kelpie_types::LogId(shard)).await);
+    }
+    sets.retain(|set| others.iter().all(|other| set.contains(other)));
+    let is_spare = |index: &usize| !keepers.contains(index) && !sets.iter().any(|set| set.contains(index));
+    cluster.nodes().find(is_spare).expect("few sets have both of the others")
+}
+
 /// A writer is paused, and its log leaves two keepers that sleep and a third that is restored. It wakes when those
 /// three are back and the log's new keepers are paused, so its own set is the right one again. Then the last two
 /// that knew better are restored.
@@ -14,7 +27,7 @@ fn a_deposed_writer_that_wakes_cannot_make_its_roster_pass_for_a_new_one() {
     for seed in 0..2 {
         Cluster::simulate(seed, layout(16, 16), async |cluster| {
             let keepers = begin(&cluster).await;
-            let writer = cluster.nodes().find(|index| !keepers.contains(index)).unwrap();
+            let writer = node_that_can_sleep_with(&cluster, &keepers[3..], &keepers).await;
             let idle_guest = cluster.server(writer).open("disk").await.unwrap();
             cluster.sleep(QUIET).await;
             let backups: Vec<_> = keepers[..3].iter().map(|&it| cluster.machine(it).drive().copy()).collect();
