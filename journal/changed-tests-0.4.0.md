@@ -164,3 +164,33 @@ The author of these changes wrote these rows.
 |---|---|
 | `message_loss::a_large_cluster_reports_ok_nearly_every_time` | It failed for [bug 3870](bugs/3870-health-dips-while-shards-change-hands.md), which needs no lost message. Unchanged but for its name, it is one of that bug's expected failures. The test of this name now begins 4 s later, once the founder has handed over, with the same seed, loss, 50 statuses and limit of 2. |
 | `old_sets::dates::a_deposed_writer_that_wakes_…` | It pauses a writer and two keepers, and waits for health. In seed 0 those three had become keepers of one shard, which then rightly waits for them. The writer is now the first node that shares neither a shard nor the voters' set with both. Seeds, steps and assertions are the same. **It no longer shows bug 280:** with `begin_move` made to date both sets, it passes, and so did the unchanged test at `808a89dd`. Why is not traced. |
+## A second reading, of `808a89dd..b54de425`
+
+A model that wrote none of these changes read every line that an existing test, harness, nemesis or model lost, beside the authors' rows above. It ran none of them, and left out the benchmark, its scripts for fleets and format 12's record.
+**No limit or seed was eased, and no test was deleted.** The first two rows are the only doubts. The new expected failures are of bugs 3400, 3660 and 3870, and the four new ignored tests run in `devices`.
+
+| Listed above | Verdict |
+|---|---|
+| `message_loss::a_large_cluster_reports_ok_…` | **Its timing was changed instead of the system,** so bug 3870 is listed and not fixed. It is as strict about lost messages. The old test is kept whole as an expected failure, which 3 of 8 seeds would meet, so a shift of schedules may flip it. |
+| `old_sets::dates::a_deposed_writer_that_wakes_…` | As strict as it was: the old set-up could take three keepers from a shard, and only the choice of writer changed. **But by its author's trial it guards nothing of bug 280,** and didn't at `808a89dd`. |
+| Bugs 2482, 2864, 2866, 2871, 2874, 3223, 3463, 3521 and 3540 | As strict. Each lost only its expectation of a failure. |
+| Bugs 2405, 3240 and 3541 | Stricter. Each keeps its world, and seed 0 is back. |
+| `removals::a_host_that_refuses_a_removal_…` | As strict. Its schedule changed because the fix removed the refusal, and the old one must now heal unasked. |
+| `halted::every_page_that_a_relay_writes_…` | Stricter. The loop could end early with the migration, and now has its eight passes. |
+| The model `late_writers` | As strict. No property has gone, and the writer may erase in more states. |
+| The backups' markers and `authentic_plan` | As strict. `overlaps` no longer asserts that the marker is there, and `swarm` asserts both. |
+| Format 11's record, and optional JSON fields | As the rows say. The second is looser by design: the backup format can gain such a field without a new record. |
+| The nemesis's budget, the membership's helpers, the catalog's test, a drain's words and Cinder's count | As strict. |
+
+| Not listed | Verdict |
+|---|---|
+| Format 11's record of `Epoch` | It was edited by hand for `gateways`, which serde skips. Real nodes of 0.3.0 [shared a cluster with it](outside-comebacks.md). |
+| `reads::the_first_reads_after_a_stall_…`, bug 2662 | It lost only `should_panic`. |
+| The dashboard's test | The browser's set-up moved to `browser.mjs`, with the check for exceptions. |
+| `outages` and `groups` | Their helpers gained a parameter, and old cases have the old values. |
+| The schedules' unit tests, bugs 3840 to 3842 | They fill in a run's two new fields, and assert the same. |
+| NBD's keys | The tests pass the keys' text, since the caller now reads the file. |
+| The model of eras | Old scenarios are unchanged. The new one with a restore has two decisions, where the old has three, so bug 2866's fix is checked less deeply. |
+| `draft.rs`'s unit test | It has the body of `is_empty`, which has gone. |
+
+`--groups` is new, and always has the standard bounds, so no seed has groups at the lowest limits.

@@ -44,4 +44,4 @@ The model `late_writers` has a counterexample without the proof, and another if 
 ## Tests
 
 In the simulator's `left_out::`, `a_writer_that_never_stopped_erases_no_restored_log_of_format_11` was the expected failure. `…_erases_no_log_of_keepers_that_ask_nobody` has the keepers' rule off, as in 0.3.0.
-The log's `a_late_install_erases_no_restored_log` sends a bare install, as a writer of 0.3.0 does, to keepers with no sign of their restore. It fails with `TrustLateWriters`. No real process of 0.3.0 was run.
+The log's `a_late_install_erases_no_restored_log` sends a bare install, as a writer of 0.3.0 does, to keepers with no sign of their restore. It fails with `TrustLateWriters`. [An outside check](../outside-comebacks.md) ran real processes of 0.3.0, and found [bug 3822](3822-old-survivor-hides-the-fork.md).

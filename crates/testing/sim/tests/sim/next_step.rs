@@ -103,3 +103,56 @@ fn three_lost_hosts_lead_to_the_list_of_what_is_at_stake() {
         assert_eq!(status(&cluster, 0).await.next_step, Some(NextStep::list_losses()));
     });
 }
+
+/// One host stays away, and n1 has gone back beside its anchor. Gives the commands that were named, each of which was run.
+fn steps_beside_a_restored_host(hosts: usize, is_a_copy: bool, first_look: u64) -> Vec<String> {
+    Cluster::simulate(0, Layout::of(hosts), async |cluster| {
+        let guest = create(&cluster, "disk", 0).await;
+        write_block(&guest, 0, 6).await;
+        cluster.sleep(QUIET).await;
+        let drive = cluster.machine(1).drive();
+        let backup = drive.copy();
+        cluster.machine(1).kill();
+        cluster.start(1);
+        cluster.sleep(QUIET).await;
+        cluster.until_healthy(RECOVERY).await;
+        write_block(&guest, 0, 7).await;
+        cluster.sleep(QUIET).await;
+        cut_power(&cluster);
+        match is_a_copy {
+            true => drive.restore_files(&backup),
+            false => drive.restore_volume(&backup),
+        }
+        (0..hosts - 1).for_each(|node| cluster.start(node));
+        cluster.sleep(secs(first_look)).await;
+        let mut commands = Vec::new();
+        while let Some(step) = status(&cluster, 0).await.next_step {
+            assert!(!commands.contains(&step.command), "{step:?} is named again");
+            let command = match &*step.command {
+                "kelpie cluster resume" => ClusterCommand::Resume,
+                "kelpie cluster resume --yes" => ClusterCommand::ResumeWithoutMargin,
+                other => panic!("{other}"),
+            };
+            assert_eq!(cluster.server(0).administer(command).await, Some(Ok(())));
+            commands.push(step.command);
+            cluster.sleep(secs(20)).await;
+        }
+        assert_eq!(read_number(&open(&cluster, "disk").await, 0).await, 7, "wrong answer");
+        commands
+    })
+}
+
+// Known issue: bug 3821.
+#[test]
+#[should_panic(expected = "it took a second command")]
+fn one_command_is_enough_beside_a_host_whose_anchor_shows_that_it_went_back() {
+    let mut slow = Vec::new();
+    for (hosts, is_a_copy) in [(6, true), (7, true), (7, false)] {
+        for first_look in [8, 30] {
+            if steps_beside_a_restored_host(hosts, is_a_copy, first_look).len() > 1 {
+                slow.push((hosts, is_a_copy, first_look));
+            }
+        }
+    }
+    assert!(slow.is_empty(), "it took a second command: {slow:?}");
+}
