@@ -57,6 +57,8 @@ pub(crate) struct Device {
     pub counters: RefCell<DriveCounters>,
     pub has_page_cache: Cell<bool>,
     pub failing_reads: Cell<f64>,
+    /// Files whose names start with this are exempt from `failing_reads`.
+    pub readable_prefix: Cell<Option<&'static str>>,
     pub garbled_reads: Cell<f64>,
     pub blank_reads: Cell<bool>,
     /// The files whose uncached reads don't end for now.
@@ -92,6 +94,14 @@ impl Device {
             Overwrites::Taken => self.capacity.get().saturating_sub(self.used_space()),
             Overwrites::OutOfTheReserve | Overwrites::Refused => 0,
         }
+    }
+
+    pub fn chance_of_failing_to_read(&self, inode: &SharedInode) -> f64 {
+        let is_exempt = self.readable_prefix.get().is_some_and(|prefix| {
+            let files = &self.directory.borrow().cached;
+            files.iter().any(|(name, file)| name.starts_with(prefix) && Rc::ptr_eq(file, inode))
+        });
+        if is_exempt { 0.0 } else { self.failing_reads.get() }
     }
 
     pub fn oldest_operation(&self) -> Duration {
@@ -150,6 +160,7 @@ impl Drive {
             counters: RefCell::default(),
             has_page_cache: Cell::default(),
             failing_reads: Cell::default(),
+            readable_prefix: Cell::default(),
             garbled_reads: Cell::default(),
             blank_reads: Cell::default(),
             overwrites: Cell::default(),
@@ -413,6 +424,13 @@ impl Drive {
     /// Makes each read fail with this chance.
     pub fn fail_reads(&self, chance: f64) {
         self.0.failing_reads.set(chance);
+        self.0.readable_prefix.set(None);
+    }
+
+    /// Makes every read fail, except of files whose names start with `prefix`.
+    pub fn fail_reads_except(&self, prefix: &'static str) {
+        self.fail_reads(1.0);
+        self.0.readable_prefix.set(Some(prefix));
     }
 
     /// Makes each read, with this chance, bring noise in place of some of what is stored.

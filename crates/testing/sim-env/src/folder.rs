@@ -91,7 +91,7 @@ impl Mount {
 
     fn read_drive(&self, inode: &SharedInode, range: Range<u64>) -> Result<Bytes, FileError> {
         let (device, length) = (&self.device, (range.end - range.start) as usize);
-        self.fault(device.failing_reads.get())?;
+        self.fault(device.chance_of_failing_to_read(inode))?;
         device.counters.borrow_mut().bytes_read += length as u64;
         if device.bad_sectors.borrow().iter().any(|(file, at)| Rc::ptr_eq(file, inode) && range.contains(at))
         {

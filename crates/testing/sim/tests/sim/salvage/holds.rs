@@ -41,8 +41,9 @@ fn delete_image_after_salvage(seed: u64, what: Lost, pause: u64) -> bool {
             writer.execute("image", DiskCommand::CreateSnapshot { snapshot: "base".into() }).await.unwrap()
         };
         if what == Lost::Checkpoint {
-            // So that the spared keepers get every record up to the snapshot's.
-            cut_off(&lost[1..]);
+            // So that the spared keepers get every record up to the snapshot's. A cut could be relayed around, or
+            // lie between the writer and the catalog.
+            lost[1..].iter().for_each(|&node| cluster.machine(node).drive().freeze());
         }
         let guest = writer.open("image").await.unwrap();
         if what == Lost::Checkpoint {
@@ -50,8 +51,10 @@ fn delete_image_after_salvage(seed: u64, what: Lost, pause: u64) -> bool {
             // The snapshot's record is sent at once, and the checkpoint's only when that has been stored.
             spared.iter().for_each(|&node| cluster.machine(node).drive().set_latency(LATENCY..=LATENCY));
             let switch_keepers = async {
-                cluster.sleep(LATENCY / 2).await;
-                cluster.world.heal();
+                for &node in spared {
+                    until_logged(&cluster, node, b"base").await;
+                }
+                lost[1..].iter().for_each(|&node| cluster.machine(node).drive().mend());
                 cut_off(spared);
             };
             futures::join!(take_snapshot(), switch_keepers);
@@ -100,6 +103,21 @@ fn delete_image_after_salvage(seed: u64, what: Lost, pause: u64) -> bool {
         cluster.until_empty(2 * RECOVERY).await;
         true
     })
+}
+
+/// Returns once the keeper has written `wanted`, and well before the sync that lets it answer has ended.
+async fn until_logged(cluster: &Cluster, node: usize, wanted: &[u8]) {
+    let (drive, mut searched) = (cluster.machine(node).drive(), 0);
+    let has_it = |name: &String| name.starts_with("wal-") && drive.find_in_payload(name, wanted).is_some();
+    for _ in 0..1000 {
+        let written = drive.counters().bytes_written;
+        if written != searched && drive.files().iter().any(has_it) {
+            return;
+        }
+        searched = written;
+        cluster.sleep(LATENCY / 8).await;
+    }
+    panic!("n{node} never got the record");
 }
 
 /// It may have lost its own as well.

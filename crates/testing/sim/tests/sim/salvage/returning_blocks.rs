@@ -2,7 +2,7 @@
 
 use kelpie_node::StagingPolicy;
 use kelpie_node_api::DiskCommand;
-use kelpie_sim::{Cluster, Layout};
+use kelpie_sim::{Cluster, Guest, Layout};
 use kelpie_sim_env::DriveImage;
 
 use super::rejoining::{holders_of, image, rejoin};
@@ -16,12 +16,28 @@ const BEHIND: usize = 4;
 const ORDERS: [&[&[usize]]; 3] = [&[&[BEHIND], &[2, 3]], &[&[2, 3], &[BEHIND]], &[&LOST]];
 
 /// Where a slot begins that has all its copies on the hosts that will be lost.
-async fn doomed_offset(cluster: &Cluster) -> u64 {
-    let mut slot = 0;
-    while holders_of(cluster, slot).await.iter().any(|it| SPARED.contains(it)) {
-        slot += 1;
+/// The disk has only 32 stripes, so one id in 30 has no such slot.
+async fn doomed_offset(cluster: &Cluster) -> Option<u64> {
+    for slot in 0..SIZE / SLOT {
+        if !holders_of(cluster, slot).await.iter().any(|it| SPARED.contains(it)) {
+            return Some(slot * SLOT);
+        }
     }
-    slot * SLOT
+    None
+}
+
+/// Creates the disk, with another id if need be, and gives its [`doomed_offset`].
+async fn create_doomed(cluster: &Cluster) -> (Guest, u64) {
+    for _ in 0..10 {
+        let guest = create(cluster, "disk", LOST[0]).await;
+        if let Some(offset) = doomed_offset(cluster).await {
+            return (guest, offset);
+        }
+        drop(guest);
+        cluster.sleep(QUIET).await;
+        execute(cluster, "disk", DiskCommand::Delete { with_snapshots: true }).await;
+    }
+    panic!("no disk has a slot on just the three");
 }
 
 /// Only the three have the records of `unseen`. They are given up, and `BEHIND` is put back to `earlier`.
@@ -40,8 +56,7 @@ async fn lose_records(cluster: &Cluster, earlier: Option<DriveImage>, unseen: im
 /// The first block of a clone was written by a lost record, and its second before those.
 fn expect_a_whole_clone_of_a_lost_snapshot(groups: &[&[usize]]) {
     Cluster::simulate(1, Layout::of(5), async |cluster| {
-        let guest = create(&cluster, "disk", LOST[0]).await;
-        let first = doomed_offset(&cluster).await;
+        let (guest, first) = create_doomed(&cluster).await;
         let offsets = [first, first + BLOCK as u64];
         guest.write(first, block(1).repeat(2)).await.unwrap();
         cluster.sleep(4 * QUIET).await;
@@ -94,8 +109,7 @@ fn a_clone_of_a_lost_snapshot_is_whole_in_whatever_order_its_hosts_rejoin() {
 /// The lost records delete a snapshot, and so free its block on all but `BEHIND`. Gives that block after the rejoins.
 fn block_of_a_snapshot_whose_deletion_was_lost(groups: &[&[usize]]) -> Option<u64> {
     Cluster::simulate(1, Layout::of(5), async |cluster| {
-        let guest = create(&cluster, "disk", LOST[0]).await;
-        let offset = doomed_offset(&cluster).await;
+        let (guest, offset) = create_doomed(&cluster).await;
         write_block(&guest, offset, 1).await;
         snapshot(&cluster, "disk", "old").await;
         write_block(&guest, offset, 2).await;
@@ -131,8 +145,7 @@ fn expect_a_write_that_was_written_back(groups: &[&[usize]], is_behind: bool) {
 fn try_a_write_that_was_written_back(seed: u64, groups: &[&[usize]], is_behind: bool) -> Option<()> {
     let staging = StagingPolicy { logged_rate: 0, ..StagingPolicy::default() };
     Cluster::simulate(seed, Layout { staging, ..Layout::of(5) }, async |cluster| {
-        let guest = create(&cluster, "disk", LOST[0]).await;
-        let offset = doomed_offset(&cluster).await;
+        let (guest, offset) = create_doomed(&cluster).await;
         write_block(&guest, offset, 1).await;
         cluster.sleep(4 * QUIET).await;
         // A record goes to the three keepers that answer soonest.
@@ -179,8 +192,7 @@ fn expect_a_write_that_no_checkpoint_lists(namesakes: usize) -> bool {
             execute(&cluster, "disk", DiskCommand::Create { size: SIZE }).await;
             execute(&cluster, "disk", DiskCommand::Delete { with_snapshots: true }).await;
         }
-        let guest = create(&cluster, "disk", LOST[0]).await;
-        let offset = doomed_offset(&cluster).await;
+        let (guest, offset) = create_doomed(&cluster).await;
         write_block(&guest, offset, 1).await;
         cluster.sleep(4 * QUIET).await;
         LOST[1..].iter().for_each(|&node| cluster.machine(node).set_extra_latency(secs(1) / 2000));

@@ -329,7 +329,8 @@ fn a_data_directorys_store_that_is_stalled_during_a_salvage_destroys_no_block() 
         }
         cluster.start(0);
         cluster.sleep(secs(10)).await;
-        data.fail_reads(1.0);
+        // A keeper that can't read a record for 30 s gives up its drive, and no log here could go on without this one.
+        data.fail_reads_except("wal-");
         cluster.sleep(secs(10)).await;
 
         assert_eq!(cluster.server(1).administer(accept_loss(&cluster, &LOST)).await, Some(Ok(())));
