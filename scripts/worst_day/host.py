@@ -77,7 +77,7 @@ class Host:
             words += [f"--interval={INTERVAL}s", "--reconnect", "--backlog", BACKLOG, "--patience", PATIENCE]
             argv = [self.options.kelpie, "bench", *map(str, words), "--out", report]
             done = subprocess.run(argv, capture_output=True, text=True)
-            found: Json = json.loads(report.read_text()) if report.exists() else {"void": done.stderr[-500:]}
+            found: Json = json.loads(report.read_text()) if report.exists() else {"void": done.stderr.strip()[-500:]}
         return found | {"begin": begin, "ended": round(time.time() - self.start, 1)}
 
     def load(self, port: int) -> list[Json]:

@@ -20,13 +20,12 @@ SHOWN_MAX = 600
 
 
 def traffic(status: Json) -> dict[str, Counters]:
-    """By each node's life, since its counts begin with that."""
     found = {}
     for node in status["nodes"]:
         if node.get("reporting"):
             kinds = node["traffic"]["reads"], node["traffic"]["writes"]
             ios, micros = sum(sum(kind["buckets"]) for kind in kinds), sum(kind["total_micros"] for kind in kinds)
-            found[node["life"]] = {"ios": ios, "waited": micros / 1000, "errors": node["traffic"]["errors"]}
+            found[node["name"]] = {"ios": ios, "waited": micros / 1000, "errors": node["traffic"]["errors"]}
     return found
 
 
@@ -56,7 +55,9 @@ class Operator:
     def tell_traffic(self, earlier: Json, seconds: float) -> None:
         """So that a run which isn't holding its rate can be seen, and ended."""
         before, after = traffic(earlier), traffic(self.status)
-        changes = [growth(before[life], after[life]) for life in before.keys() & after.keys()]
+        # A node's counts begin again when it restarts.
+        kept = [name for name in before.keys() & after.keys() if after[name]["ios"] >= before[name]["ios"]]
+        changes = [growth(before[name], after[name]) for name in kept]
         ios, waited, errors = (sum(change[name] for change in changes) for name in ("ios", "waited", "errors"))
         means = spread(change["waited"] / change["ios"] for change in changes if change["ios"])
         self.say(
