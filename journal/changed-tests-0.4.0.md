@@ -163,7 +163,7 @@ The author of these changes wrote these rows.
 | Test | Change, and why it is as strict |
 |---|---|
 | `message_loss::a_large_cluster_reports_ok_nearly_every_time` | It failed for [bug 3870](bugs/3870-health-dips-while-shards-change-hands.md), which needs no lost message. Unchanged but for its name, it is one of that bug's expected failures. The test of this name now begins 4 s later, once the founder has handed over, with the same seed, loss, 50 statuses and limit of 2. |
-| `old_sets::dates::a_deposed_writer_that_wakes_…` | It pauses a writer and two keepers, and waits for health. In seed 0 those three had become keepers of one shard, which then rightly waits for them. The writer is now the first node that shares neither a shard nor the voters' set with both. Seeds, steps and assertions are the same. **It no longer shows bug 280:** with `begin_move` made to date both sets, it passes, and so did the unchanged test at `808a89dd`. Why is not traced. |
+| `old_sets::dates::a_deposed_writer_that_wakes_…` | It pauses a writer and two keepers, and waits for health. In seed 0 those three had become keepers of one shard, which then rightly waits for them. The writer is now the first node that shares neither a shard nor the voters' set with both. Seeds, steps and assertions are the same. **It no longer shows bug 280:** with `begin_move` made to date both sets, it passes, and so did the unchanged test at `808a89dd`. In both seeds the writer wakes, begins its move, but has already resigned on the new epoch (`resign_without_quorum`). |
 ## A second reading, of `808a89dd..b54de425`
 
 A model that wrote none of these changes read every line that an existing test, harness, nemesis or model lost, beside the authors' rows above. It ran none of them, and left out the benchmark, its scripts for fleets and format 12's record.
