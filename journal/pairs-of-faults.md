@@ -38,9 +38,12 @@ A takeover from a paused gateway took 6.2 and 6.3 s in two runs in which the new
 
 With three log devices dead at once, disks stopped, and the status named `accept-loss` once they were replaced. That is beyond two losses, and wasn't followed further.
 
+## After the fixes
+
+The verdicts above are from before the fixes. Eight scripts, which show all six bugs, were run once each on a debug build with the fixes, before those were committed. None showed its bug, and no answer was wrong. Guests went on within 3 s of a new address, and the takeover that had failed took 3.8 s. The random pairs weren't repeated.
+
 ## Not checked
 
-- The fixes of these bugs.
 - Block devices, real guests, migrations, groups of snapshots, a mix of releases, and systemd.
 - Drives of objects that die or hang. So hedged reads were only tried against paused and cut-off hosts.
 - Waits of milliseconds. The machine was crowded, with a load of 40 to 230 on 32 cores. In three runs at the upper end, health took up to 52 s to return to `ok` after a pair, and that wasn't repeated beside a control.
