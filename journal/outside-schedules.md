@@ -10,7 +10,7 @@ By a model that wrote none of the product, with model-written scripts that aren'
 | [3841](bugs/3841-one-run-taken-twice.md) | One run is taken twice, and a part of each is kept |
 | [3842](bugs/3842-a-stopped-vms-disks-share-a-run.md) | A stopped VM's disks are taken at different times, under one run |
 
-## Verdicts
+## Verdicts, before the fixes
 
 | Promise | Verdict | |
 |---|---|---|
@@ -41,12 +41,23 @@ By the runners' logs, each deleted run had at least seven followers. Each run of
 | | Counts | Result |
 |---|---|---|
 | An encrypted chain's files were deleted, emptied, cut, edited, or swapped with those of other backups, keys and plain chains. Checksums were made to fit | 293 | 220 were refused by both `restore` and `verify`, and 73 restored rightly. No draft was left |
+| `--share`, a change of key, `--replace` with a longer period, a bare mount point, and a new schedule with an old one's name | Once each, with no faults | As documented. All 67 runs were of one instant |
 | A backup on top of a swapped pack; prunes with no key; wrong and missing keys | Once each | As documented |
 | Disks in the trash for 3 s to an hour, under five reused names. Clocks were set by up to 900 days 31 times, nodes were killed 14 times and then all at once, and 20 `undelete` commands had a timer to kill them | 126 | 48 were emptied, from 1.5 to 12 s late and none early. All 72 that were read back were right |
 
-## Not a broken promise, but unsaid
+## After the fixes
 
-While one of a VM's disks is in the trash, its other disks' runs go on expiring. With `--trash 1h` and `--keep 8s`, the deleted disk's backups had no partners after 20 s. So a trash time that is longer than `--keep` doesn't keep a run of the whole VM.
+The same scripts ran on a debug build of the fixes, with the same limits and seeds. The checker was changed only to read the new names, and to tell runs apart by their new fields. E2 and E3 held.
+
+| | Result |
+|---|---|
+| Bug 3840 | The runs of both disks stayed until the stopped one was back, and three more had followed |
+| Bug 3841 | The matching pair stayed, and the lone backup has a `run` of its own |
+| Bug 3842 | No two disks that were taken apart share a `run`. So those VMs, which were mostly stopped, had no whole run at all |
+| One of a VM's disks is in the trash for longer than `--keep` | Before the fixes, the other disk's matching backups expired. They now stay |
+| The three months | 812 runs were taken. All 316 that were kept of a whole VM were of one instant. The shortest life was 25.4 s with one kind of clock wrong, and 24 s with both |
+
+By reading, runs that include a disk which has since left the VM now stay on its other disks until somebody deletes them. A trial restore that keeps the label `vm` leaves such runs.
 
 ## Wrong guesses
 
@@ -55,4 +66,4 @@ While one of a VM's disks is in the trash, its other disks' runs go on expiring.
 
 ## Not run
 
-S3, `--share`, `--replace`, a change of key under a runner, full stores, power cuts, real guests, and the drivers' settings for the trash.
+S3, full stores, power cuts, real guests, and the drivers' settings for the trash.
