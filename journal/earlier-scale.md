@@ -125,6 +125,60 @@ Those were objects of one block, in an earlier layout; [the journal](store-layou
 on twice the cores. It now holds that. But [eight times as much](scale.md#figures-from-one-off-tools), spread evenly over all the disks, was more than its cores could do, since nearly every
 request then needs new connections and a checkpoint of its own. Requests failed after 25 s. How soon the cluster recovers from that wasn't measured.
 
+## 150 machines, at 50118369
+
+These are single runs, with the scripts of that commit, on virtual machines of 8 cores. Each had four nodes and their load generators. A node had 67 full disks of 8 MiB, under the skewed mix `4k`: 70% writes, with flushes.
+
+    scripts/fleet start DIR ADDRESS 7400 4 JOIN --rack RACK --repair-after 15s --gateway-threads 1    # on every machine
+    scripts/fleet disks DIR 67 8M
+    scripts/fleet load DIR --prefill --rate 10 --duration 1s
+    scripts/fleet loads DIR REPORT --prefilled --rate RATE --threads 1 --duration 12s --start-at T
+    PEER=ADDRESS scripts/worst-day run DIR OUT START 1750 [FAULT]
+    scripts/worst-day merge FOLDER
+
+The network was a tunnel that used the machines' own cores, with a round trip of 2 ms when idle. Hypervisors withheld 8 to 17% of the median machine's CPU, and up to 70% of the worst's.
+So the machines' own round trip under the load stands beside each wait. Waits are in ms.
+
+### Rates
+
+![The p99 against the rate, on 10 and on 150 machines](../docs/scale.svg)
+
+Each rate ran for 12 s, with no fault. The two higher rates on 150 machines were on another set of machines than the two lower. The ten ran commit 6fad4a4a, and nine of them are counted.
+
+| Offered to each node, a second | Machines | Done in all, a second | Per CPU-second | Durable write: median | p99 | Round trip: median | p99 |
+|--:|--:|--:|--:|--:|--:|--:|--:|
+| 875 | 10 | 31,000 | 2,039 | 5.4 | 38 | 2.3 | 10 |
+| | 150 | 530,000 | 1,664 | 20 | 1,370 | 7.5 | 135 |
+| 1,750 | 10 | 63,000 | 3,307 | 7.1 | 38 | 2.9 | 16 |
+| | 150 | 1,039,000 | 2,913 | 19 | 178 | 8.7 | 112 |
+| 2,625 | 10 | 94,000 | 4,433 | 13 | 52 | 5.0 | 20 |
+| | 150, with 375 nodes loaded | 917,000 | 3,401 | 357 | 10,060 | 59 | 486 |
+| 3,500 | 10 | 126,000 | 5,363 | 11 | 84 | 4.7 | 31 |
+| | 150 | 1,758,000 | 4,309 | 380 | 22,446 | 63 | 3,661 |
+
+- **Offered 2.1 million, the cluster fell behind.** A ping's p99 was 3.7 s, guests of 11 nodes got I/O errors, and 18 running nodes were marked down. It became healthy by itself afterwards.
+- At 1,750, 150 machines take 1.14 times the CPU for an I/O that ten do (goal: 1.15). Their p99 is **4.6 times** as long (goal: 1.5), and their ping's is 7 times.
+- The first row of 150 began 24 s after the disks had been filled.
+
+### The worst day
+
+The faults came 80 s apart, at 1,750 I/Os a second for each node, in 30 racks. The figures leave each fault's victims out. The frozen machine and the rack returned after 32 s.
+
+| Fault | 30 s | I/Os a second | Durable write: p99 | p99.9 | longest | Disks over 1 s | Round trip: median | p99 |
+|---|---|--:|--:|--:|--:|--:|--:|--:|
+| A machine freezes (**void**) | before | 812,000 | 20,464 | 24,871 | 29,721 | 98.5% | 105 | 2,012 |
+| | after | 1,219,000 | 41,255 | 52,527 | 57,672 | 35.7% | | |
+| One is destroyed | before | 1,043,000 | 100 | 294 | 1,469 | 0.005% | 10 | 63 |
+| | after | 1,043,000 | 121 | 556 | 3,514 | 0.3% | | |
+| A rack of five is cut off | before | 1,008,000 | 113 | 2,406 | 5,915 | 1.4% | 9.9 | 59 |
+| | after | 1,008,000 | 80 | 185 | 1,602 | 0.03% | | |
+
+- **The first minute is void.** The whole cluster [fell behind as the load began](bugs/1582-a-fleet-falls-behind.md), before the fault. Guests of five nodes got I/O errors, and ten running nodes were marked down for 3 to 7 s.
+- Health was `ok` 46 s after the machine was destroyed, and 39 s after the rack returned.
+- **Last, every node was killed,** lost its run directory, and started 3 s later. The kernels kept their caches. On 147 of the 149 machines no write waited 30 s, and the median machine's longest wait was 15 s.
+  On the other two, guests of eight nodes got I/O errors, a write waited 125 s, and two nodes were marked down. Health wasn't yet `ok` five minutes later, when the run ended.
+- The audit recorded 277,052 requests through seven gateways, and found no violation in them. It was stopped before its final reads and `kelpie check`, so its verdict is a failure, for too little work.
+
 ## On separate machines
 
     scripts/fleet start DIR ADDRESS 7400 NODES JOIN --rack RACK --cache-size 32M --repair-after 15s    # on every machine

@@ -43,7 +43,7 @@ The first try at that size showed that these machines can't carry 2 million, and
 
 ## What the runs showed
 
-[The manual](../docs/scale.md) has the tables.
+[Another page](earlier-scale.md#150-machines-at-50118369) has the tables.
 
 | Run | Core-hours | Outcome |
 |---|--:|---|

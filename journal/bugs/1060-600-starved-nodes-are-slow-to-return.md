@@ -20,7 +20,8 @@ In two runs of `scripts/starve power-cut --nodes 600 --disks 19000` at 3669c76b.
   With 60 simulated nodes on a hundredth of a core each, 590 of 600 disks were served in 20 s, and the last after 80 s. One node was saturated throughout, and had five shards. No request failed. Pacing those calls by the owner's round trip hasn't been tried.
   Since [opening takes one takeover](../opening-disks.md), that run ends after 54 s, and another seed after 30. On half as much CPU, ten disks still wait after 120 s, so the test now uses that.
 
-[The journal](../short-of-cpu.md#after-the-data-path-was-rebuilt) has the runs. 600 real nodes haven't been run since those two fixes, nor ever 40,000 disks.
+[The journal](../short-of-cpu.md#after-the-data-path-was-rebuilt) has the runs. At 808a89dd, 600 real nodes with 40,000 disks on 32 quiet cores served half after 62 s and all after 110 s, with no error and no node marked down.
+They used 3,200 CPU-seconds, so the cores were full throughout, and none was served in the first 32 s. [On 250 machines](../fleet-at-its-size.md) the first were served 2 s after `cluster resume`.
 
 ## Tests
 

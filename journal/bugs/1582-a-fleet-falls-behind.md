@@ -8,7 +8,7 @@ Known issue: On overloaded drives the slowest writes wait about twice the mean, 
 
 ## How it showed
 
-Three times in [the large runs](../../docs/scale.md#on-separate-machines), at 50118369:
+Three times in [the large runs](../earlier-scale.md#150-machines-at-50118369), at 50118369:
 
 - Offered 2.1 million I/Os a second.
 - As 1.05 million began, all at once, on a cluster that carried the same rate before and after. The cause is unknown. It had ended 80 s later, after a pause in the load.
@@ -19,7 +19,7 @@ Four nodes of one machine were also marked down for 7 to 11 s between two loads.
 ## Causes
 
 - **A late answer to a heartbeat counted as none.** Silence was counted from when the last answered ping was *sent*. So a node whose pings took over 2.5 s was always suspected, although an answer came twice a second.
-  In the simulator, two of twelve hosts whose round trips grew to 3.6 s were marked down. That fits the fleet's pings of 3.6 and 4.6 s, but the fleet wasn't run again.
+  In the simulator, two of twelve hosts whose round trips grew to 3.6 s were marked down. That fits the fleet's pings of 3.6 and 4.6 s, and in [a later run](../fleet-at-its-size.md) only hosts whose pings took 4 to 13 s were marked down ([bug 3701](3701-a-slow-host-goes-down-and-up.md)).
 - **Waiting writes woke each other,** which is [bug 1873](1873-deep-queues-collapse-a-gateway.md).
 - **Some gateways crowded the others out,** which is [bug 2057](2057-gateways-crowd-each-other-out.md).
 - **Pings fed the overload** ([bug 2331](2331-pings-halve-an-overloaded-cluster.md)). That may be why the fleet fell behind at a rate that it could carry, and recovered after a pause.
