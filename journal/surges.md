@@ -102,7 +102,7 @@ A host reached 125 MB/s, and the unluckiest of 600 needs 240. The writer bounds 
 | [0.3.0](rig.md#every-run-of-030), on another VM, with disks of 64 MiB | 1.6 to 2.3; 1.5 to 3.4 | 53 to 67 | 3.5 |
 
 Nearly all of the slowest 1% are the busiest database's, which falls seconds behind. Off the grid its writes share blocks, so they go in a chain, and in the last run each waited 65 ms for its edges.
-We suspect that its deep queue has its 32 KiB writes staged, at 25 ms each beside a storm, which keeps the queue deep. That wasn't tested.
+We suspect that its deep queue has its 32 KiB writes staged, at 25 ms each beside a storm, which keeps the queue deep. That was wrong: see [bug 3680](bugs/3680-a-log-off-the-grid-goes-one-commit-at-a-time.md).
 The final build then ran once beside 0.3.0, at half length: a p99 after the freeze of 2.3 s against 2.5, a longest wait of 12 s against 34, and 12 MiB/s of repair against 4.7. A backlog grows with the run, so the table may still show a cost at full length.
 
 ## Not done

@@ -72,7 +72,7 @@ So by these figures the order is: the path of a commit, staging in a surge, and 
 
 ## After the work on it
 
-`dcd6ae87` took turns with 0.3.0 in `six-hosts:devices`, both as plain release builds. [The manual](../docs/performance.md#the-main-number) has the waits, and [another page](surges.md) the traces.
+`dcd6ae87` took turns with 0.3.0 in `six-hosts:devices`, both as plain release builds. [The manual](../docs/performance.md#beside-030) has the waits, and [another page](surges.md) the traces.
 
 | Seed; build | The VM's wait for its host, s | p99 before; after, ms | Three copies, s | CPU before; after, µs | Busiest thread before; while copying, % | Requests of 10 ms or more, after the fault: staging; commit, % |
 |---|--:|--:|--:|--:|--:|--:|

@@ -25,6 +25,9 @@ We had suspected that the deep queue had its writes staged. Almost none of the s
 
 The wait had never been shown to gain anything, so it was removed instead.
 
+**That may have been wrong.** Misaligned 4 KiB writes at depth 32 then made 0.82, 0.86 and 0.88 of aligned ones' rate, against 0.88, 0.90 and 0.93, among other changes. The table's second row would probably keep both gains. It is `chain=1` in [the scratch build](../slow-writes.md#method).
+With six hosts' guests [the row's p99 is still over a second](../slow-writes.md#storms).
+
 ## Tests
 
 `misaligned::a_log_that_rewrites_its_last_page_keeps_up_with_a_deep_queue`. Without the fix its last write takes 104 ms, against a limit of 10.

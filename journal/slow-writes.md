@@ -1,0 +1,86 @@
+# Each step of a slow durable write
+
+**The problem.** After [the last work on it](surges.md) the main number was 22 to 29 ms, for a goal of 10, and the plan was to stream large writes and spare them drive operations.
+**The goal is still missed, at 27 to 29 ms.** No step has more than a fifth of the slowest waits, so no one change can halve them. [Logging journals' commits](#logging-a-journals-commits) gave 18 and 20 ms, but isn't in this release.
+
+## Method
+
+A scratch build, whose patch is in the commit "Keep the scratch build that traces each step of a write", joins the timestamps of the benchmark, the gateway, keepers and holders by a write's first eight bytes. `scripts/probe-run` there makes one run.
+Unless they say otherwise, runs are `six-hosts:devices` with seed 1, disks of 32 MiB, no fault and 30 s of load, on one 32-core AMD EPYC VM. **Each is a single run.**
+
+## Who waits
+
+We had taken the slow bursts for the end of a surge. They are **ext4's journal.** An install writes its files, waits until they are answered, and then commits 0.3 to 1.25 MB where its last commit ended. Some 900 small writes wait for that commit's flush.
+By the recordings, these are 14% of all durable writes, in about ten flushes for each host in 30 s. So a p99 of 10 ms needs all but three of the cluster's 50 to be quicker than that, and nothing else to be slow.
+
+| Mean, ms | All 65 such commits | The slowest 2% of durable writes | Whose |
+|---|--:|--:|---|
+| The small write's own wait, earlier | | 4.5 | a commit, in a burst |
+| Until the benchmark begins to send | 0.5 | 2.7 | the client's, or a full socket |
+| Making the data, and the socket | 1.1 | 1.8 | both |
+| Checksums, and the queue for bulk | 0.4 | 0.5 | |
+| To the third holder | 2.5 | 2.3 | the link, and the cipher |
+| Checksums there, and a turn | 0.3 | 0.7 | |
+| Its blocks written and synced | 1.6 | 1.6 | the drive |
+| The store's log: waiting for it; writing | 0.4; 0.8 | 0.8; 1.0 | the drive |
+| The answer | 0.4 | 0.6 | |
+| Edges, overlaps, and staging that wasn't traced | | 1.0 | |
+| The commit, of a pointer or of data | 1.7 | 4.1 | half is the log device |
+| The reply, and the flush | 0.1 | 1.4 | |
+
+A small write's commit takes 1.9 ms at the median, of which the third keeper's frames are 1.0, and the two ways 0.5.
+
+**The limit.** 1.25 MiB takes 2.6 ms on the link in 2.5 copies. Streamed, it would then need one durable write at a holder, of 0.4 ms on these devices, and a commit of 0.8. With the small write's own commit that is 4.6 ms.
+The least for a holder is one operation. It makes three in a row: the blocks, their sync, and its log. So streaming and a single operation might save 3 ms of 20, and neither was built.
+
+**The rig's share.** A synced write of a frame takes 0.3 ms, and 1.6 at p99. The kernel's unbound workers, which serve the loop devices, ran for 1.1 cores and **waited for 1.7,** while 16 cores were idle. A drive needs no core.
+Operations on the devices are some 5 of the slowest 2%'s 23 ms, besides their part of the small write's own wait, and the client is at most 4.5. So a perfect drive and client wouldn't reach 10 ms either. The rig is pessimistic, but not wrong, and is unchanged.
+
+## Tried
+
+| | p95; p99, ms | Over 10 ms, % | A journal's commit: median; p90 | Drive bytes | Cores lost to the VM's host |
+|---|--:|--:|--:|--:|--:|
+| As it was | 13.5; 19.8 | 12.5 | 9.4; 14.1 | 4.70 | 0.0 |
+| Bursts have their own batches in the store, surges have one and wait for them, and credit returns four times as fast | 14.7; 25.4 | 13.4 | 9.6; 16.2 | 4.71 | 0.2 |
+| A disk's first 1.5 MiB of large writes go through the log, at up to 30 MB/s | 12.6; 26.1 | 9.2 | 6.4; 11.9 | 4.97 | 0.0 |
+| Journals' commits go through the log; surges' sends are always offloaded, and no others are | 12.7; 26.6 | 9.5 | 7.4; 15.7 | 4.79 | 0.1 |
+
+- **Our first guess was wrong:** that bursts queue behind surges in the holders' drives. They wait 0.2 ms for a turn. Giving them precedence only slowed the surges, which are the same guests' a moment earlier.
+- Logging a quiet disk's large writes takes 3 ms off a commit. But files' data then goes through the log too, and small writes' commits went from 7.4 to 12.4 ms at p99.
+- In the last row, surges waited longer in their sockets. We suspect the offloading, which wasn't timed alone.
+- **Five runs say nothing,** since the VM lost 2 to 8 cores to its host, and their p99 was 40 to 5,800 ms. They had journals' commits logged, alone and with each of: a window of 1 MiB, space filled with zeros ahead, CUBIC, and eight small appends in flight.
+- A loop of the idle class on every core, to keep the VM's cores from halting, gave 295 ms.
+- Only thought about: a second frame in flight, which could save at most the 0.5 ms for which a record waits behind the frame before; and overlapping fills in a repair.
+
+## Logging a journal's commits
+
+The commit "Log a journal's commits in place of staging them", which the next reverts, remembers where the last write before each of a disk's flushes ended. A write that begins there goes through the log, up to 2 MiB between flushes and 24 MiB/s.
+These are plain release builds, in turn on one such VM, with seeds 1 to 3 and the freeze. The VM lost 10 s in all to its host in `bd0ae2c0`'s second run on devices, 8 in its second under storms, and at most 4 in any other. No run was void.
+
+| | `808a89dd` | `bd0ae2c0`, with bug 3680 fixed, and much else | … and journals logged |
+|---|--:|--:|--:|
+| **`six-hosts:devices`, full size:** p99 after the freeze, ms | 23.8, 20.2, 26.9 | 27.8, 27.1, 29.0 | **20.4, 18.0** |
+| … before it | 21.3, 20.1, 30.4 | 21.7, 22.8, 25.1 | 17.0, 16.9 |
+| … not surging, after it | 15.0, 18.5, 20.0 | 18.1, 22.6, 20.9 | 17.7, 17.0 |
+| … p99.9 | 33, 30, 45 | 38, 60, 55 | 38, 32 |
+| … longest of any kind | 177, 228, 187 | 206, 301, 175 | 192, 297 |
+| … three copies, s | 26.5, 28.1, 27.8 | 26.2, 30.2, 28.4 | 26.8, 29.9 |
+| … CPU for an I/O, µs | 505, 514, 513 | 516, 525, 528 | 523, 522 |
+| … drive bytes | 4.72, 4.72, 4.72 | 4.69, 4.71, 4.73 | 4.78, 4.78 |
+| **`six-hosts-storms --scale 0.5`:** p99 after the freeze | 862, 2,441, 1,781 | 1,695, 1,622, 1,481 | 400 |
+| … before it | 579, 858, 680 | 194, 2,472, 930 | 222 |
+| … longest, s | 7.4, 10.8, 10.4 | 9.1, 13.4, 12.0 | 10.0 |
+| `misaligned-4k:tmpfs --scale 0.3 --solo-mib 512`, over aligned | 0.88, 0.90, 0.93 | 0.82, 0.86, 0.88 | |
+
+- **It is the first thing to take up again.** It took a quarter to a third off the p99 in both of its runs, for 2% more bytes. There was no time for a third, and it was timed too late to be checked under faults on real nodes. The 300 simulated tests that were run with it pass.
+  It does nothing over vhost-user, whose relay answers flushes by itself, and would have to mark the write that follows one. Its cost to one disk's large writes wasn't timed.
+- **`bd0ae2c0` was slower than `808a89dd` after the freeze for all three seeds,** and took 2 to 3% more CPU. The ranges nearly meet, and it always ran second. No commit between them was timed by itself.
+
+## Storms
+
+The database's chain was [bug 3680](bugs/3680-a-log-off-the-grid-goes-one-commit-at-a-time.md). With one or two hosts' guests it no longer falls behind, and the slowest writes are the installs' commits, which are staged behind the storms.
+With two hosts' guests on seven busy cores, the window for staged writes was 5 MiB at the median and 14 at p99, and a piece took 25 ms. Held to 2 MiB a piece took 17 ms, and the p99 went from 253 to 167 ms, but the storms' longest wait from 8 s to 11. At 1 MiB, with a deep queue no longer counting eightfold, it was 287. The window is unchanged.
+
+With all six hosts' guests and the chain ended, on a VM that lost 1.6 cores, the database still fell 7 s behind. Its slowest writes waited 93 ms for edges, 27 for overlaps or memory, and 18 to commit, and 128 at a time is then too few.
+In the table above, **the row as a whole gained nothing that shows.** Overlaps fell from 35 to 42% of slow requests' waits after the freeze to 27 to 33, and waits for dirty memory rose from 16 to 25% to 25 to 28. So the next bound is probably write-back.
+We suspect its window, which narrows when others' storms slow a holder. The scratch build has switches for that, which weren't run.
