@@ -38,8 +38,6 @@ impl IntoResponse for Rejection {
                 | Refusal::BadSize { .. }
                 | Refusal::BadLabel { .. }
                 | Refusal::BadOwner
-                | Refusal::BadSchedule { .. }
-                | Refusal::BadGroup
                 | Refusal::BadSearch { .. }
                 | Refusal::WrongTicket,
             )
