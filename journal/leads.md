@@ -73,6 +73,15 @@ None of these was run to a result.
 - Two spared keepers and a third that is down may hold a log up until that one returns or goes out (bug 3530).
 - At a load of 230 on 32 cores, the audit's `relapse` never became healthy, since write-back kept making patches. The same seed passed at a load of 75.
 
+## From the work on failures, schedules and the fleet
+
+- A discarded version of `salvage::holds::a_clone_whose_snapshot_moved_…` had `accept-loss` lose a snapshot and a write that both survivors held, in 3 seeds of 10. A salvage stops at a hole, so an earlier record was probably only on the three destroyed keepers. That record wasn't seen.
+- `old_sets::dates::a_deposed_writer_…` passes with bug 280 put back, so no script guards that.
+- `overload::busy_drives_cost_only_time` passes narrowly, and failed with the forgetting of outages off.
+- Two takeovers took 6.2 s, with a paused gateway and two broken links. They may have had to wait for a keeper.
+- A gateway that reaches only one host among hundreds may take minutes to find it as a relay. That is only reasoned.
+- One `disk undelete` took 499 ms, where its like take 25.
+
 ## The checks
 
 - A vhost-user guest's stamp has no model.
