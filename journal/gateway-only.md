@@ -28,7 +28,7 @@ The places that do need everybody: blind deletes, the search for a migration's s
 
 **The role is a weight of zero.** `Member` and `Delta` must encode alike in formats 11 and 12, and a new field or amendment would have changed the bytes of clusters that have no gateway. A storage node's automatic weight is at least 1 from its first epoch, and its `--weight` too. The two lists are stored as one. The only change to the record of format 11 is a field that serde skips.
 
-**Off the ring.** With gateways on the ring of heartbeats, a storage node's six neighbours would mostly be gateways. It must hear half of them to come up, so a power cut would have waited for gateways after all. A ring of their own would never notice that all of them had died. So the six storage nodes nearest to a gateway's id watch it, and its own reports are neither sent nor counted. It sends no probes, so one whose large packets are lost isn't marked sick. Its own guests suffer, as they would anyway.
+**Off the ring.** With gateways on the ring of heartbeats, a storage node's six neighbours would mostly be gateways. It must hear half of them to come up, so a power cut would have waited for gateways after all. A ring of their own would never notice that all of them had died. So the six storage nodes nearest to a gateway's id watch it, and its own reports are neither sent nor counted. At first nobody probed it, in the belief that lost large packets would cost only its own guests. That was wrong ([bug 3804](bugs/3804-a-gateway-only-node-is-never-marked-sick.md)), and its watchers now do.
 
 **Health waits for a gateway that is up, and not for one that is down.** [Bug 6](bugs/06-stale-answer-in-write-back.md) needs every writer to have the epoch. A gateway that is down is treated as a storage node that is out has always been: it may be running unheard, and the holders compare after any merge from an older epoch. It is still asked, and if it answers from another epoch, health waits.
 

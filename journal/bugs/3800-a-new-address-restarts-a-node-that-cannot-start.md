@@ -1,10 +1,6 @@
 # Bug 3800: a new address restarts a node that can't start again
 
-Status: open.
-
-Harm: stop.
-
-Known issue: If a host's address changes while its log device is dead or hung, its node restarts itself and can't start, so its VMs wait for a working device. Set `advertise` to prevent that. No data is lost. No test repeats it.
+Status: fixed.
 
 ## How it showed
 
@@ -15,3 +11,11 @@ With a fixed `--advertise` the node doesn't restart, and its guest went on after
 ## Cause
 
 `until_moved` in `node/address.rs` doesn't ask whether [a start can succeed](3660-no-start-without-the-log-device.md).
+
+## Fix
+
+It writes a page to the data folder and reads it back before it restarts the node. If that fails it tries again each second, and if it hangs it waits. The node stays listed at its old address meanwhile, and serves its guests. A test was chosen over the node's own verdict on its drive, which an idle node takes up to 24 s to reach.
+
+## Tests
+
+`addresses::a_new_address_restarts_no_node_while_its_data_folder_fails`, with real processes. It makes only the test write fail, since a failing device takes root.

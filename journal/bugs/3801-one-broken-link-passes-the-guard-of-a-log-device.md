@@ -1,10 +1,6 @@
 # Bug 3801: one broken link lets a running VM's disk be taken from a node without its log device
 
-Status: open.
-
-Harm: stop.
-
-Known issue: If the node that is asked can't hear a node whose log device is dead, `disk detach --if-down` and `member remove --yes` take that one for stopped, and its running VMs lose their disks. No data is lost. No test repeats it.
+Status: fixed.
 
 ## How it showed
 
@@ -14,4 +10,12 @@ The refusal of the detach also says that n5 "is up", and to wait until it is mar
 
 ## Cause
 
-By reading: `check_is_down` goes by one ping from the node that was asked, and a removal by whether that node gets a report.
+`check_is_down` went by one ping from the node that was asked, and a removal by whether that node got a report. Both take the usual way, and no detour is looked for to a single node that is down. `accept-loss` had the same hole.
+
+## Fix
+
+All three now ask a silent node that is down for its drive by way of relays too (`runs_without_its_drive`). So they take a few seconds longer for one that has really stopped. It is still only a guard against haste: a node that none of the relays reaches counts as stopped. The refusal's words now cover such a node.
+
+## Tests
+
+`log_devices::nor_by_a_node_that_cannot_hear_it`, with a device that dies and one that hangs.

@@ -1,10 +1,6 @@
 # Bug 3802: after a power cut beside a dead log device, the status names no next step
 
-Status: open.
-
-Harm: stop.
-
-Known issue: If the other hosts lose power while one runs on without its log device, disks wait for `kelpie cluster resume`, and `status` doesn't say so. Run that, or replace the device. No data is lost. No test repeats it.
+Status: fixed.
 
 ## How it showed
 
@@ -14,4 +10,12 @@ In [an outside test](../pairs-of-faults.md), one of six storage nodes had a dead
 
 ## Cause
 
-Not traced. The node answers requests for its report, so it seemingly isn't counted among those that disks wait for. `log_devices::its_guests_go_on_in_an_era_that_it_cannot_store` cuts the power only once the node is out.
+The keepers did report that their logs waited for the node. But a resume was advised only for hosts that are off, and this one answered. `log_devices::its_guests_go_on_in_an_era_that_it_cannot_store` cuts the power only once the node is out.
+
+## Fix
+
+The advice to resume, and the choice of a margin, count a running node with a dead or hung log device among the missing (`RollCall::mute`). Advice to remove nodes still leaves it out, since it may have guests.
+
+## Tests
+
+`log_devices::after_a_power_cut_elsewhere_the_next_step_brings_its_disks_back`, with a device that dies, and one that hangs with and without a guest.

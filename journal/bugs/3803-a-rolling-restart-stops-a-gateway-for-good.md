@@ -1,10 +1,6 @@
 # Bug 3803: a rolling restart stops a gateway-only node that can't start again
 
-Status: open.
-
-Harm: stop.
-
-Known issue: `kelpie cluster restart` restarts a gateway-only node whose `--data` is on a dead drive. It then can't start, and its VMs wait. Replace the drive first, if `status` warns of one. No test repeats it.
+Status: fixed.
 
 ## How it showed
 
@@ -13,3 +9,11 @@ In [an outside test](../pairs-of-faults.md), the status warned "Leave the node r
 ## Cause
 
 The command waits only for health `ok`, and a gateway-only node's drive is just a warning.
+
+## Fix
+
+Maintenance is refused for a gateway-only node that is up and reports a dead or hung drive. A rolling restart begins with that for each node, so it stops there and says why. An idle node takes up to 24 s to notice its drive, and a restart in that time still goes ahead.
+
+## Tests
+
+`log_devices::a_gateway_only_node_that_could_not_start_again_gets_no_maintenance`.

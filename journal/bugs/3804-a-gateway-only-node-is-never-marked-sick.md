@@ -1,10 +1,6 @@
 # Bug 3804: a gateway-only node that receives no large packets is never marked sick
 
-Status: open.
-
-Harm: stop.
-
-Known issue: A gateway-only node whose link drops large packets stays up, and `status` says nothing. Its guests get errors, and `attach --force` elsewhere can take a minute or fail. Stop that node, or mend its link. No data is lost. No test repeats it.
+Status: fixed.
 
 ## How it showed
 
@@ -15,3 +11,11 @@ In [an outside test](../pairs-of-faults.md), a host dropped incoming packets of 
 ## Cause
 
 By reading: only neighbours on the ring exchange data, and a gateway-only node isn't on it. So the rules for `Sickness::Network` in `log/takeover.rs` and `log/incumbent.rs` never apply to one. That it then keeps the log from its rivals is a guess.
+
+## Fix
+
+The six storage nodes that watch a gateway-only node probe it too, and accuse it as they would a neighbour. Those links are kept apart from the ring's, or a few sick gateways would make a storage node think that the fault was its own. The gateway sends probes only while it is sick, to learn when to come up. `status` names the cause in a warning. In the first 15 s or so it is still up, as a storage node is.
+
+## Tests
+
+`gateway_only::gateways_that_lose_large_packets_are_down_until_their_links_are_mended`.

@@ -1,10 +1,6 @@
 # Bug 3805: the status stops saying that a node without its log device serves guests, once that is out
 
-Status: open.
-
-Harm: report.
-
-Known issue: Once a node without its log device is `out`, `status` no longer says that it still serves its guests and mustn't be restarted. Take a node that is out for its drive to be one. No test repeats it.
+Status: fixed.
 
 ## How it showed
 
@@ -12,4 +8,12 @@ In [an outside test](../pairs-of-faults.md) with `--repair-after 5s`, the status
 
 ## Cause
 
-Not traced. The problems of a node that is out are seemingly left out of the status.
+A node that is out isn't asked for its report, and the sentence came from that.
+
+## Fix
+
+The warning for a node that is out for its drive says it, from the epoch alone.
+
+## Tests
+
+`log_devices::the_status_warns_against_a_restart_once_it_is_out_too`.

@@ -315,7 +315,7 @@ pub enum Refusal {
     )]
     ChangedSinceSnapshot,
     #[error(
-        "node {node} is up, so its VM may be running; stop the VM there, or wait for the node to be marked down"
+        "node {node} is up, or is down only for its drive, so its VM may be running; stop the VM there, or wait for the node to be silent and marked down"
     )]
     NodeIsUp { node: String },
     #[error("there is no such token; `kelpie token list` shows them all")]

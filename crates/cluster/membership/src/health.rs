@@ -20,6 +20,13 @@ pub fn describe_sickness(sickness: Sickness) -> String {
     }
 }
 
+const UNFIT_DRIVE: &str = "has a failing or very slow drive";
+
+/// Whether one of a node's problems is that.
+pub fn tells_of_unfit_drive(problems: &[String]) -> bool {
+    problems.iter().any(|problem| problem.ends_with(UNFIT_DRIVE))
+}
+
 impl Node {
     pub fn suspects(&self) -> Vec<NodeId> {
         let ledger = self.ledger();
@@ -50,7 +57,7 @@ impl Node {
         problems.extend(self.host_problem(&ledger));
         problems.extend(self.anchor_problem());
         if !self.fit.get() && !self.is_folder_aside.get() {
-            problems.push(format!("{me} has a failing or very slow drive"));
+            problems.push(format!("{me} {UNFIT_DRIVE}"));
         }
         if self.links.borrow().are_mostly_blocked() {
             problems.push(format!(

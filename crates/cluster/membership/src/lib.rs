@@ -58,7 +58,7 @@ pub use attestation::Margin;
 pub use bulletin::Bulletin;
 use bytes::Bytes;
 pub use contents::{Contents, FileLabel};
-pub use health::describe_sickness;
+pub use health::{describe_sickness, tells_of_unfit_drive};
 pub use heartbeats::Heartbeats;
 pub use host::changed_hostname;
 use kelpie_env::{Address, Env, FileError, Fuse, Local};

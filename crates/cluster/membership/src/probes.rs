@@ -4,6 +4,9 @@
 //! end can't connect to the other, or if large packets are lost in either direction, and both ends see the
 //! same. Probes have a lane of their own, and a late answer counts. But they wait for the CPU like any call, so a
 //! link's rounds are longer while the heartbeats say that either end is busy.
+//!
+//! A gateway-only node is probed by those that watch it. It sends probes itself only while it is sick, to learn when
+//! that has ended.
 
 use std::collections::BTreeMap;
 use std::rc::Rc;
@@ -68,35 +71,37 @@ pub struct Links {
     /// The epoch whose neighbours these are. It is 0 until the first round.
     epoch: u64,
     by_node: BTreeMap<NodeId, Link>,
+    /// To the gateway-only nodes that this one watches. They say nothing of its own health.
+    wards: BTreeMap<NodeId, Link>,
+}
+
+fn blocked(links: &BTreeMap<NodeId, Link>) -> impl Iterator<Item = NodeId> {
+    links.iter().filter(|(_, link)| link.unanswered > UNANSWERED_BLOCKED).map(|(&node, _)| node)
+}
+
+fn follow(links: &mut BTreeMap<NodeId, Link>, nodes: Vec<NodeId>, draw: impl Fn() -> u32) {
+    links.retain(|node, _| nodes.contains(node));
+    for node in nodes {
+        // Out of step with the other links.
+        links.entry(node).or_insert_with(|| Link { rounds_to_skip: draw(), ..Link::default() });
+    }
 }
 
 impl Links {
-    fn blocked(&self) -> impl Iterator<Item = NodeId> {
-        self.by_node.iter().filter(|(_, link)| link.unanswered > UNANSWERED_BLOCKED).map(|(&node, _)| node)
-    }
-
     /// The neighbours to accuse. If no link works, the fault is probably here.
     pub fn suspects(&self) -> Vec<NodeId> {
         let some_link_works = self.by_node.values().any(|link| link.answers > 0);
-        self.blocked().filter(|_| some_link_works).collect()
+        blocked(&self.by_node).chain(blocked(&self.wards)).filter(|_| some_link_works).collect()
     }
 
     pub fn are_mostly_blocked(&self) -> bool {
-        2 * self.blocked().count() > self.by_node.len()
+        2 * blocked(&self.by_node).count() > self.by_node.len()
     }
 
     /// Whether too few neighbours would accuse this node to have it marked down again.
     pub fn are_mended(&self) -> bool {
         let mended = self.by_node.values().filter(|link| link.answers >= ANSWERS_MENDED).count();
         self.epoch > 0 && 2 * mended >= self.by_node.len()
-    }
-
-    fn follow(&mut self, neighbours: Vec<NodeId>, draw: impl Fn() -> u32) {
-        self.by_node.retain(|node, _| neighbours.contains(node));
-        for node in neighbours {
-            // Out of step with the other links.
-            self.by_node.entry(node).or_insert_with(|| Link { rounds_to_skip: draw(), ..Link::default() });
-        }
     }
 }
 
@@ -108,11 +113,18 @@ impl Node {
             rt.sleep(ROUND + self.timeout_slack() / 2).await;
             let (ledger, findings, mut links) =
                 (self.ledger(), self.findings.borrow(), self.links.borrow_mut());
-            if std::mem::replace(&mut links.epoch, ledger.number) != ledger.number {
-                let draw = || rt.random() as u32 % (ROUNDS_SKIPPED + 1);
-                links.follow(Ring::new(&ledger).neighbours(self.identity.node), draw);
+            let (me, Links { epoch, by_node, wards }) = (self.identity.node, &mut *links);
+            if self.config.gateway_only && ledger.sickness(me) != Some(Sickness::Network) {
+                *links = Links::default();
+                continue;
             }
-            for (&node, link) in &mut links.by_node {
+            if std::mem::replace(epoch, ledger.number) != ledger.number {
+                let draw = || rt.random() as u32 % (ROUNDS_SKIPPED + 1);
+                let ring = Ring::new(&ledger);
+                follow(by_node, ring.neighbours(me), draw);
+                follow(wards, ring.wards(&ledger, me), draw);
+            }
+            for (&node, link) in by_node.iter_mut().chain(wards) {
                 // That is for the heartbeats to judge. Once they are heard again, probes start afresh.
                 if findings.deaf || findings.suspects.contains(&node) {
                     *link = Link::default();
@@ -135,7 +147,8 @@ impl Node {
             return;
         }
         let is_sick = self.ledger().sickness(self.identity.node) == Some(Sickness::Network);
-        if let Some(link) = self.links.borrow_mut().by_node.get_mut(&node) {
+        let Links { by_node, wards, .. } = &mut *self.links.borrow_mut();
+        if let Some(link) = by_node.get_mut(&node).or(wards.get_mut(&node)) {
             let rounds_to_skip = if is_sick { 0 } else { ROUNDS_SKIPPED };
             *link = Link { rounds_to_skip, answers: link.answers.saturating_add(1), ..Link::default() };
         }

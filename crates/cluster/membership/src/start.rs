@@ -369,10 +369,7 @@ impl Node {
         let inbox = self.inbox.take().expect("a node joins only once");
         self.env.rt.spawn(self.clone().follow_hints(inbox.hints));
         self.env.rt.spawn(self.clone().report_findings(inbox.findings));
-        // Nothing is stored at a gateway, so its links' faults cost only its own guests.
-        if !self.config.gateway_only {
-            self.env.rt.spawn(self.clone().probe_neighbours());
-        }
+        self.env.rt.spawn(self.clone().probe_neighbours());
         self.env.rt.spawn(self.clone().petition());
         self.env.rt.spawn(self.clone().announce_address());
         self.env.rt.spawn(self.clone().greet_absent_members());

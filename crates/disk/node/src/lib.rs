@@ -244,6 +244,11 @@ impl Node {
         self.cx.peers.view().cluster.as_founded()
     }
 
+    /// Whether the data folder can be written and read, as a start needs. It waits for as long as the drive hangs.
+    pub async fn does_folder_work(&self) -> bool {
+        self.parts.log_device.works().await
+    }
+
     /// Has `listeners` serve this node's reservations at their sockets from now on. Those that it
     /// served when it last ran are back when this returns.
     pub async fn serve_sockets(&self, listeners: Rc<dyn Listeners>) {

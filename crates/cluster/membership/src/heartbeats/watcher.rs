@@ -193,8 +193,8 @@ impl Watcher {
     }
 
     fn busy_nodes(&self) -> Vec<NodeId> {
-        let neighbours = self.plan.neighbours.iter().map(|peer| peer.id);
-        neighbours
+        let watched = self.plan.watched().map(|peer| peer.id);
+        watched
             .filter(|id| self.watches[id].is_busy)
             .chain(self.is_busy().then_some(self.link.node))
             .collect()

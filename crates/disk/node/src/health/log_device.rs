@@ -10,15 +10,19 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use kelpie_env::{ALIGNMENT, FileError, Signal, race};
+use kelpie_epoch::Sickness;
 use kelpie_node_api::Advice;
-use kelpie_peers::Kind;
+use kelpie_peers::{Call, Kind, UnlessDead};
+use kelpie_types::NodeId;
 
-use crate::health::report::NodeReport;
+use crate::health::report::{NodeReport, Report};
 use crate::wiring::context::Context;
 
 /// The keeper and the drives have stopped by then, and calls to them go unanswered.
 const FIRST_PROBE_TIMEOUT: Duration = Duration::from_millis(500);
 const PROBE_INTERVAL: Duration = Duration::from_millis(500);
+const PING_TIMEOUT: Duration = Duration::from_secs(1);
+const RELAYED_TIMEOUT: Duration = Duration::from_secs(3);
 const PROBE_FILE: &str = "log-device-probe";
 /// A start on a drive that fails again would be refused, and that would take the guests' disks away after all. With
 /// no guests, one will do.
@@ -33,6 +37,23 @@ const CALLS_ABOUT_THE_FOLDER: &[Kind] =
 impl NodeReport {
     pub fn is_folder_aside(&self) -> bool {
         self.problems.iter().any(|problem| problem.contains(ONLY_A_GATEWAY))
+    }
+
+    /// Dead or hung.
+    pub fn has_failed_drive(&self) -> bool {
+        self.is_folder_aside() || kelpie_membership::tells_of_unfit_drive(&self.problems)
+    }
+}
+
+impl Context {
+    /// Whether the node is down only for its drive's sake, and so still serves its VMs.
+    ///
+    /// Nobody watches such a node or finds detours to it, so one broken link mustn't pass for its end.
+    pub async fn runs_without_its_drive(&self, node: NodeId) -> bool {
+        let by_any_way = Report { absent: Vec::new() }.with(UnlessDead(RELAYED_TIMEOUT));
+        self.peers.view().sickness(node) == Some(Sickness::Drive)
+            && (self.peers.ping(node, PING_TIMEOUT).await
+                || Box::pin(self.peers.call(node, by_any_way)).await.is_ok())
     }
 }
 
@@ -72,7 +93,7 @@ impl LogDevice {
     }
 
     /// Whether it reads back what is written to it, or is only full.
-    async fn works(&self) -> bool {
+    pub async fn works(&self) -> bool {
         let page = Bytes::from(self.cx.rt().random().to_le_bytes().repeat(ALIGNMENT / size_of::<u64>()));
         let round_trip = async {
             let file = self.cx.folder.open(PROBE_FILE).await?;

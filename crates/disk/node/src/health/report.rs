@@ -30,7 +30,7 @@ pub(crate) const STOPPED_MAX: usize = 100;
 /// In bytes, 8 PiB. Those of 2,000 nodes can be added up.
 const FIGURE_MAX: u64 = 1 << 53;
 
-#[derive(Serialize, Deserialize)]
+#[derive(Clone, Serialize, Deserialize)]
 pub(crate) struct Report {
     /// Nodes to count as down, whatever the epoch says: it may be unable to change.
     pub(super) absent: Vec<NodeId>,

@@ -52,8 +52,13 @@ pub fn reachable_at(listen: SocketAddr, join: &[String]) -> Result<SocketAddr> {
 
 /// Ends once the host has lost the address that the node chose, as to DHCP, and a start would choose another.
 ///
-/// An address that was given is the operator's to change, so its loss is only logged.
-pub fn until_moved(rt: Rt, settings: &Settings) -> impl Future<Output = ()> + use<> {
+/// An address that was given is the operator's to change, so its loss is only logged. Nor does it end unless the node
+/// `could_start`: guests are served from the new address meanwhile, and would have no node at all.
+pub fn until_moved<F: AsyncFn() -> bool>(
+    rt: Rt,
+    settings: &Settings,
+    could_start: F,
+) -> impl Future<Output = ()> + use<F> {
     let (listen, join) = (settings.listen, settings.join.clone());
     let is_chosen = settings.advertise_is_default && listen.ip().is_unspecified();
     // Another host's address may be forwarded here, and a name is for the other nodes to resolve.
@@ -61,7 +66,7 @@ pub fn until_moved(rt: Rt, settings: &Settings) -> impl Future<Output = ()> + us
     let own = own.filter(|&ip| has_address(ip) == Some(true));
     async move {
         let Some(old) = own else { return std::future::pending().await };
-        let (mut is_gone, mut last_choice) = (false, None);
+        let (mut is_gone, mut last_choice, mut has_held_back) = (false, None, false);
         loop {
             rt.sleep(LOOK_INTERVAL).await;
             let join = join.clone();
@@ -73,7 +78,9 @@ pub fn until_moved(rt: Rt, settings: &Settings) -> impl Future<Output = ()> + us
             let Ok(Some((is_gone_now, choice))) = look.await else { continue };
             if is_gone_now && !is_gone {
                 let way_out = match &choice {
-                    Some(Ok(_)) => "this node will start again at the new one".into(),
+                    Some(Ok(_)) => {
+                        "this node will start again at the new one, if its data folder works".into()
+                    }
                     Some(Err(error)) => error.to_string(),
                     None => {
                         "bring it back, or set `listen` and `advertise` anew and restart this node".into()
@@ -85,7 +92,12 @@ pub fn until_moved(rt: Rt, settings: &Settings) -> impl Future<Output = ()> + us
             // Twice in a row, since an interface that is being set up again may have others for a moment.
             let choice = choice.and_then(Result::ok).filter(|it| it.ip() != old);
             if let Some(new) = std::mem::replace(&mut last_choice, choice).filter(|&it| Some(it) == choice) {
-                return tracing::warn!(%old, %new, "the host's address has changed, so the node starts again");
+                if could_start().await {
+                    return tracing::warn!(%old, %new, "the host's address has changed, so the node starts again");
+                }
+                if !std::mem::replace(&mut has_held_back, true) {
+                    tracing::warn!(%old, %new, "the data folder fails, so the node keeps running at its old address");
+                }
             }
         }
     }

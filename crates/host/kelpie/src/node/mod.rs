@@ -167,11 +167,15 @@ pub async fn run(rt: Rt, mut settings: Settings) -> Result {
             () = node.until_abandoned() => start_again(),
         }
     };
+    let could_start = async || match exports.node() {
+        Some(node) => node.does_folder_work().await,
+        None => true,
+    };
     // A node that is told to stop gives up joining, and so has nothing to save.
     let ending = async {
         tokio::select! {
             outcome = joining => outcome,
-            () = address::until_moved(rt.clone(), &settings) => Ok(Ending::Restart),
+            () = address::until_moved(rt.clone(), &settings, could_start) => Ok(Ending::Restart),
             Err(error) = &mut without_secret => Err(error),
             ending = ending => Ok(ending),
         }

@@ -115,6 +115,38 @@ fn a_host_whose_address_changes_comes_back_by_itself() {
     });
 }
 
+/// Bug 3800.
+#[test]
+fn a_new_address_restarts_no_node_while_its_data_folder_fails() {
+    in_namespaces(|| {
+        let mut cluster = Cluster::plan(3, &[]);
+        cluster.bridge();
+        cluster.set_flag(2, "listen", "0.0.0.0:7000");
+        cluster.in_node(2, "ip addr add 10.92.0.3/24 dev eth0");
+        cluster.set_flag(2, "api", "10.92.0.3:7001");
+        cluster.set_flag(2, "nbd", "10.92.0.3:7002");
+        cluster.set_flag(2, "join", "10.91.0.1:7000");
+        cluster.shell("ip addr add 10.92.0.254/24 dev hub");
+        let cluster = cluster.launch();
+        // A device that fails takes root. This has the node's test write fail all the same.
+        let obstacle = cluster.data(2).join("log-device-probe");
+        fs::create_dir(&obstacle).unwrap();
+        cluster.in_node(2, "ip addr del 10.91.0.3/24 dev eth0 && ip addr add 10.91.0.103/24 dev eth0");
+        let has_restarted = |log: &String| log.contains("so the node starts again");
+        let log = until(
+            "a decision",
+            || cluster.log(2),
+            |log| has_restarted(log) || log.contains("keeps running at"),
+        );
+        assert!(!has_restarted(&log), "{log}");
+
+        fs::remove_dir(obstacle).unwrap();
+        cluster.await_status("the new address", |status| {
+            status["nodes"].to_string().contains("10.91.0.103:7000")
+        });
+    });
+}
+
 #[test]
 fn members_that_boot_under_one_hostname_keep_their_hosts() {
     let mut cluster = Cluster::start(3);

@@ -10,6 +10,7 @@ use kelpie_node_api::{
     Status,
 };
 use kelpie_sim::{Cluster, Layout};
+use kelpie_sim_env::Filter;
 
 use crate::rig::*;
 
@@ -100,6 +101,31 @@ fn the_death_of_every_gateway_is_no_loss_and_their_disks_can_be_taken() {
         assert_eq!((&after.losses, &after.members), (&before.losses, &before.members));
         assert_eq!((found.recovery.bytes_copied, after.replaced.len()), (0, GATEWAYS.len()));
     });
+}
+
+/// Bug 3804. Most nodes that the storage nodes probe are then blocked, which mustn't count against them.
+#[test]
+fn gateways_that_lose_large_packets_are_down_until_their_links_are_mended() {
+    for filter in [Filter::IncomingLarge, Filter::OutgoingLarge] {
+        Cluster::simulate(0, Layout { gateways: 7, ..layout() }, async |cluster| {
+            let gateways = || STORAGE..STORAGE + 7;
+            let _guest = write_disk(&cluster).await;
+            gateways().for_each(|index| cluster.machine(index).set_filter(Some(filter)));
+            cluster.sleep(secs(30)).await;
+            let found = status(&cluster).await;
+            assert!(gateways().all(|it| state_of(&found, it) == NodeState::Down), "{found:?}");
+            assert!((0..STORAGE).all(|it| state_of(&found, it) == NodeState::Up), "{found:?}");
+            assert!(found.warnings.iter().any(|it| it.contains("g6 is sick")), "{found:?}");
+            cluster.sleep(secs(30)).await;
+            assert_eq!(status(&cluster).await.epoch, found.epoch, "they came up again");
+            expect_slots(&open_reserved(&cluster, "disk", 0).await, SLOTS, 1).await;
+
+            gateways().for_each(|index| cluster.machine(index).set_filter(None));
+            cluster.sleep(secs(30)).await;
+            let found = cluster.until_healthy(RECOVERY).await;
+            assert!(gateways().all(|it| state_of(&found, it) == NodeState::Up), "{found:?}");
+        });
+    }
 }
 
 #[test]

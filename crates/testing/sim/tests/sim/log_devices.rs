@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use kelpie_node::Node;
 use kelpie_node_api::{
-    ClusterCommand, Control, Error, Health, NodeState, Refusal, ReservationCommand, Status,
+    ClusterCommand, Control, Error, Health, NextStep, NodeState, Refusal, ReservationCommand, Status,
 };
 use kelpie_sim::{Cluster, Guest, Layout};
 use kelpie_sim_env::Drive;
@@ -219,6 +219,93 @@ fn a_running_vm_is_not_taken_from_it_as_from_a_dead_host() {
         assert_eq!(cluster.server(0).call(detach).await, Some(Ok(())));
         expect_slots(&open(&cluster, "disk").await, SLOTS, number).await;
     });
+}
+
+/// Bug 3805.
+#[test]
+fn the_status_warns_against_a_restart_once_it_is_out_too() {
+    Cluster::simulate(0, layout(2), async |cluster| {
+        cluster.machine(VICTIM).drive().die();
+        cluster.sleep(secs(70)).await;
+        let found = until_ok(&cluster).await;
+        assert_eq!(found.nodes[VICTIM].state, NodeState::Out);
+        assert!(found.warnings.iter().any(|it| it.contains("still serves its guests")), "{found:?}");
+    });
+}
+
+/// Bug 3801.
+#[test]
+fn nor_by_a_node_that_cannot_hear_it() {
+    for fault in [Drive::die as fn(&Drive), Drive::freeze] {
+        Cluster::simulate(0, layout(2), async |cluster| {
+            let guest = start_vm(&cluster).await;
+            fault(&cluster.machine(VICTIM).drive());
+            work(&cluster, &guest, secs(20)).await;
+            assert_eq!(status(&cluster).await.nodes[VICTIM].state, NodeState::Down);
+            cluster.world.cut_one_way(&cluster.machine(VICTIM), &cluster.machine(0));
+            let detach = async |node: Rc<Node>| {
+                let command = ReservationCommand::DetachIfDown { node: "n1".into() };
+                node.reserve("disk", command, node.ticket("disk").await?).await.map(drop)
+            };
+            let refused = cluster.server(0).call(detach).await.unwrap();
+            assert!(matches!(refused, Err(Error::Refused(Refusal::NodeIsUp { .. }))), "{refused:?}");
+            for command in [
+                ClusterCommand::Remove { nodes: vec!["n1".into()], yes: true },
+                ClusterCommand::AcceptLoss { lost: vec!["n1".into()] },
+            ] {
+                let refusal = format!("{:?}", cluster.server(0).administer(command).await);
+                assert!(refusal.contains("without its log device"), "{refusal}");
+            }
+            work(&cluster, &guest, secs(1)).await;
+            cluster.machine(VICTIM).kill();
+            assert_eq!(cluster.server(0).call(detach).await, Some(Ok(())));
+        });
+    }
+}
+
+/// Bug 3802.
+#[test]
+fn after_a_power_cut_elsewhere_the_next_step_brings_its_disks_back() {
+    for (fault, has_guest) in
+        [(Drive::die as fn(&Drive), true), (Drive::freeze, true), (Drive::freeze, false)]
+    {
+        Cluster::simulate(0, Layout { repair_after: secs(600), ..layout(2) }, async |cluster| {
+            let guest = match has_guest {
+                true => start_vm(&cluster).await,
+                false => create_with_cold_data(&cluster, "disk", 2).await,
+            };
+            fault(&cluster.machine(VICTIM).drive());
+            let (number, _) = work(&cluster, &guest, secs(40)).await;
+            assert_eq!(status(&cluster).await.nodes[VICTIM].state, NodeState::Down);
+            cut_power_elsewhere(&cluster).await;
+            cluster.sleep(secs(20)).await;
+            let found = status(&cluster).await;
+            assert_eq!(found.next_step, Some(NextStep::resume()), "{has_guest}: {:?}", found.problems);
+            assert_eq!(cluster.server(0).administer(ClusterCommand::Resume).await, Some(Ok(())));
+            cluster.sleep(secs(20)).await;
+            let found = status(&cluster).await;
+            assert_eq!((found.next_step, found.stranded), (None, Vec::new()), "{:?}", found.problems);
+            let guest = if has_guest { guest } else { open_reserved(&cluster, "disk", 2).await };
+            expect_slots(&guest, SLOTS, number).await;
+        });
+    }
+}
+
+/// Bug 3803. A rolling restart stops only the nodes whose maintenance it has begun.
+#[test]
+fn a_gateway_only_node_that_could_not_start_again_gets_no_maintenance() {
+    for fault in [Drive::die as fn(&Drive), Drive::freeze] {
+        Cluster::simulate(0, Layout { gateways: 1, ..Layout::of(5) }, async |cluster| {
+            let maintenance = || ClusterCommand::Maintenance { node: "g5".into(), on: true };
+            fault(&cluster.machine(5).drive());
+            cluster.sleep(secs(40)).await;
+            let refusal = format!("{:?}", cluster.server(0).administer(maintenance()).await);
+            assert!(refusal.contains("dead or hung"), "{refusal}");
+            cluster.machine(5).kill();
+            cluster.sleep(secs(10)).await;
+            assert_eq!(cluster.server(0).administer(maintenance()).await, Some(Ok(())));
+        });
+    }
 }
 
 /// Three hosts alone have a write. Two of their devices are dead, and the third only seems to be.

@@ -288,9 +288,7 @@ impl Reservations {
     /// A node that is down for its drive's sake still serves its VMs, for as long as it answers.
     async fn check_is_down(&self, name: &str) -> Result<(), Refusal> {
         let (Ok(node), view) = (self.node_named(name), self.cx.peers.view()) else { return Ok(()) };
-        let is_up = view.is_up(node)
-            || (view.sickness(node) == Some(kelpie_epoch::Sickness::Drive)
-                && self.cx.peers.ping(node, SILENCE).await);
+        let is_up = view.is_up(node) || self.cx.runs_without_its_drive(node).await;
         if is_up { Err(Refusal::NodeIsUp { node: name.into() }) } else { Ok(()) }
     }
 

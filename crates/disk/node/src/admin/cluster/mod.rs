@@ -16,7 +16,6 @@ use kelpie_types::{LogId, NodeId, Recent};
 use serde::{Deserialize, Serialize};
 
 use crate::durability::stakes::Assessor;
-use crate::health::report::NodeReport;
 use crate::health::reports::Reports;
 use crate::wiring::context::{Context, error_of, id_of};
 
@@ -216,7 +215,11 @@ impl ClusterAdmin {
                 why: format!("{name} is still loading its stores, which may have objects"),
             });
         }
-        if report.as_ref().is_some_and(NodeReport::is_folder_aside) && !view.is_gateway_only(node) {
+        let is_aside = match &report {
+            Some(report) => report.is_folder_aside() && !view.is_gateway_only(node),
+            None => self.cx.runs_without_its_drive(node).await,
+        };
+        if is_aside {
             let why = format!(
                 "{name} still runs without its log device, and its drives may have objects; stop it first"
             );
@@ -275,8 +278,12 @@ impl ClusterAdmin {
         let reports = self.reports.gather_from_everybody(view, |_| true).await;
         let is_forked = reports.iter().flatten().any(|report| !report.keeper.forks.is_empty());
         for (member, report) in view.everybody().zip(reports) {
+            let is_aside = match &report {
+                Some(report) => report.is_folder_aside(),
+                None => self.cx.runs_without_its_drive(member.id).await,
+            };
             let why = match (lost.contains(&member.id), report) {
-                (_, Some(report)) if report.is_folder_aside() => format!(
+                _ if is_aside => format!(
                     "{} runs without its log device; replace that, or stop the node and name it as lost",
                     member.name
                 ),

@@ -7,7 +7,7 @@ use std::time::Duration;
 use futures::future::join_all;
 use kelpie_epoch::{Member, State, View};
 use kelpie_membership::{OrderTicket, Request};
-use kelpie_node_api::{Error, Refusal};
+use kelpie_node_api::{Advice, Error, Refusal};
 use kelpie_types::{COPIES, LogId, NodeId};
 
 use super::ClusterAdmin;
@@ -58,6 +58,15 @@ impl ClusterAdmin {
         ticket: OrderTicket,
     ) -> Result<(), Error> {
         let request = |on, ticket| self.cx.request(Request::Maintenance { node, on }, ticket);
+        // A storage node's drive shows in the cluster's health, which a rolling restart waits for. This one's doesn't.
+        if view.is_gateway_only(node)
+            && view.is_up(node)
+            && self.reports.ask_at_length(node, Vec::new()).await.is_some_and(|it| it.has_failed_drive())
+        {
+            let (name, advice) = (view.name_of(node), Advice::ReplaceLogDevice);
+            let why = format!("the drive of {name}'s data folder is dead or hung. {advice}");
+            return Err(Refusal::NotReady { why }.into());
+        }
         let leaver = view.storage_member(node).filter(|it| it.state == State::Up && !it.maintenance);
         // Otherwise it has stopped already, or the voters have a better reason to refuse.
         let Some(leaver) = leaver.filter(|it| view.check_stop(&it.host).is_ok()) else {

@@ -56,6 +56,9 @@ impl RollCall<'_> {
         let down = self.name_gateways(|member, _| member.state == State::Down && !member.maintenance);
         let down = down.map(|names| format!("gateway-only nodes are down, which costs no copy: {names}"));
         let own = self.of_gateways.iter().flatten().flat_map(|it| it.problems.iter().chain(&it.warnings));
-        down.into_iter().chain(own.take(SENTENCES_MAX).cloned()).collect()
+        let sick = self.view.gateways.iter().filter_map(|it| {
+            Some(format!("{} is sick: {}", it.name, kelpie_membership::describe_sickness(it.sickness?)))
+        });
+        down.into_iter().chain(sick.take(SENTENCES_MAX)).chain(own.take(SENTENCES_MAX).cloned()).collect()
     }
 }

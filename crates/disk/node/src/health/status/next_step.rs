@@ -37,13 +37,13 @@ impl RollCall<'_> {
         let is_unconfirmed = self.unconfirmed().is_some();
         // A confirmation would satisfy the voters, and leave the missing hosts' logs waiting.
         let does_resume_confirm = is_unconfirmed
-            && self.missing().any(|it| it.state != State::Out)
+            && self.missing_or_mute().any(|it| it.state != State::Out)
             && voters.len() >= COPIES
             && voters.iter().any(|it| !it.is_attested);
         let is_margin_short =
             has_log_without_margin || (self.awaited.is_some() && voters.len() < QUORUM_WITH_MARGIN);
         if resume == Some(Advice::Resume) || (resume.is_none() && does_resume_confirm) {
-            let are_few_missing = self.few_missing(self.missing().map(|it| it.id)).is_some();
+            let are_few_missing = self.few_missing(self.missing_or_mute().map(|it| it.id)).is_some();
             Some(if is_margin_short && are_few_missing {
                 NextStep::resume_without_margin()
             } else {
@@ -67,8 +67,8 @@ impl StatusCollector {
     /// has a margin just if it could bear that.
     pub(super) async fn has_log_without_margin(&self, roll: &RollCall<'_>) -> bool {
         let has_waits = roll.awaited.is_some() || roll.answers().any(|it| !it.keeper.awaited.is_empty());
-        let missing =
-            roll.few_missing(roll.unheard().map(|it| it.id).filter(|it| !roll.running.contains(it)));
+        let off = roll.unheard().filter(|it| !roll.running.contains(&it.id));
+        let missing = roll.few_missing(off.chain(roll.mute()).map(|it| it.id));
         let Some(missing) = missing.filter(|_| has_waits) else { return false };
         let ask = |&Member { id, .. }| self.reports.ask(id, [&missing[..], &[id]].concat());
         let reports = join_all(roll.answered().map(|(member, _)| ask(member))).await;

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use kelpie_catalog::SHARDS;
-use kelpie_epoch::{Member, RackLoss, State};
+use kelpie_epoch::{Member, RackLoss, Sickness, State};
 use kelpie_holder::Examples;
 use kelpie_membership::{Awaited, Whereabouts, describe_sickness, tells_of_awaited_hosts};
 use kelpie_node_api::{Advice, DriveState};
@@ -199,7 +199,14 @@ impl RollCall<'_> {
     pub fn sicknesses(&self, state: State, word: &str) -> Vec<String> {
         let members = self.view.members.iter().filter(|member| member.state == state);
         let describe = |member: &Member| {
-            Some(format!("{} is {word}: {}", member.name, describe_sickness(member.sickness?)))
+            // One that is out isn't asked for its report, which would say so.
+            let caution = match (state, member.sickness?) {
+                (State::Out, Sickness::Drive) => {
+                    ". If it runs, it still serves its guests, and can't start again unless its log device works"
+                }
+                _ => "",
+            };
+            Some(format!("{} is {word}: {}{caution}", member.name, describe_sickness(member.sickness?)))
         };
         members.filter_map(describe).take(SENTENCES_MAX).collect()
     }

@@ -1,6 +1,6 @@
 //! When a status advises going on without missing hosts: `kelpie cluster resume`, or `confirm-history`.
 
-use kelpie_epoch::Member;
+use kelpie_epoch::{Member, Sickness};
 use kelpie_node_api::Advice;
 use kelpie_types::{COPIES, Life, NodeId};
 
@@ -37,14 +37,30 @@ impl RollCall<'_> {
         self.unheard().filter(|it| !self.running.contains(&it.id) && !self.emptied.contains(&it.id))
     }
 
+    /// Those that run without their log devices. They are as silent to voters and takeovers as if they were off. One whose
+    /// device hangs can't store a new era either, and may then send no report.
+    pub fn mute(&self) -> impl Iterator<Item = &Member> {
+        let is_mute = |(member, report): &(&Member, Option<&NodeReport>)| match report {
+            Some(report) => report.has_failed_drive(),
+            None => member.sickness == Some(Sickness::Drive) && self.running.contains(&member.id),
+        };
+        self.all().filter(is_mute).map(|(member, _)| member)
+    }
+
+    /// Those that a resume goes on without. No removal is advised for the mute, which may have guests.
+    pub fn missing_or_mute(&self) -> impl Iterator<Item = &Member> {
+        self.missing().chain(self.mute())
+    }
+
     /// The way on that removes nobody, if something waits for a missing host and the command would change that.
     pub fn resume_that_helps(
         &self,
         stranded: &Stranded,
         waived_life: impl Fn(NodeId) -> Option<Life>,
     ) -> Option<Advice<'static>> {
-        let missing: Vec<_> = self.missing().collect();
-        let eligible = || self.answered().filter(|(_, report)| report.may_be_attested);
+        let missing: Vec<_> = self.missing_or_mute().collect();
+        let eligible =
+            || self.answered().filter(|(_, report)| report.may_be_attested && !report.has_failed_drive());
         let voters = || eligible().filter(|(member, _)| self.view.voters.contains(&member.id));
         let do_voters_wait = missing.iter().any(|member| self.is_awaited(member));
         let do_logs_wait = missing.iter().any(|member| stranded.awaited.contains(&member.id))
@@ -63,7 +79,7 @@ impl RollCall<'_> {
     }
 
     pub fn advice_to_resume(&self, advice: Advice) -> String {
-        let mut names: Vec<_> = self.missing().map(|member| member.name.as_str()).collect();
+        let mut names: Vec<_> = self.missing_or_mute().map(|member| member.name.as_str()).collect();
         names.sort_unstable();
         if names.len() > NAMES_MAX {
             names.splice(NAMES_MAX.., ["and more"]);
