@@ -14,7 +14,7 @@ With a fixed `--advertise` the node doesn't restart, and its guest went on after
 
 ## Fix
 
-It writes a page to the data folder and reads it back before it restarts the node. If that fails it tries again each second, and if it hangs it waits. The node stays listed at its old address meanwhile, and serves its guests. A test was chosen over the node's own verdict on its drive, which an idle node takes up to 24 s to reach.
+It writes a page to the data folder and reads it back before it restarts the node. If that fails it tries again each second, and if it hangs it waits. The node stays listed at its old address meanwhile, and serves its guests. The others can't call it there, so `status` lacks its report, and `detach --if-down` would take it for stopped, as it would any node that is cut off. A test was chosen over the node's own verdict on its drive, which an idle node takes up to 24 s to reach.
 
 ## Tests
 
