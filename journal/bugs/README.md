@@ -789,12 +789,12 @@ Each bug that isn't fixed is among the [known issues](../../README.md#known-issu
 | [3782](3782-full-data-directory-has-no-metric.md) | a full data directory has no metric or alert | fixed |
 | [3783](3783-drained-drive-keeps-data.md) | a drive that "holds nothing" still has guests' data | fixed |
 | [3784](3784-dashboard-in-trouble.md) | the dashboard misleads once something goes wrong | fixed |
-| [3800](3800-a-new-address-restarts-a-node-that-cannot-start.md) | a new address restarts a node that can't start again | **open** |
-| [3801](3801-one-broken-link-passes-the-guard-of-a-log-device.md) | one broken link lets a running VM's disk be taken from a node without its log device | **open** |
-| [3802](3802-no-next-step-beside-a-dead-log-device.md) | after a power cut beside a dead log device, the status names no next step | **open** |
-| [3803](3803-a-rolling-restart-stops-a-gateway-for-good.md) | a rolling restart stops a gateway-only node that can't start again | **open** |
-| [3804](3804-a-gateway-only-node-is-never-marked-sick.md) | a gateway-only node that receives no large packets is never marked sick | **open** |
-| [3805](3805-the-warning-ends-once-the-node-is-out.md) | the status stops saying that a node without its log device serves guests, once that is out | **open** |
+| [3800](3800-a-new-address-restarts-a-node-that-cannot-start.md) | a new address restarts a node that can't start again | fixed |
+| [3801](3801-one-broken-link-passes-the-guard-of-a-log-device.md) | one broken link lets a running VM's disk be taken from a node without its log device | fixed |
+| [3802](3802-no-next-step-beside-a-dead-log-device.md) | after a power cut beside a dead log device, the status names no next step | fixed |
+| [3803](3803-a-rolling-restart-stops-a-gateway-for-good.md) | a rolling restart stops a gateway-only node that can't start again | fixed |
+| [3804](3804-a-gateway-only-node-is-never-marked-sick.md) | a gateway-only node that receives no large packets is never marked sick | fixed |
+| [3805](3805-the-warning-ends-once-the-node-is-out.md) | the status stops saying that a node without its log device serves guests, once that is out | fixed |
 | [3820](3820-risk-omits-given-up-hosts.md) | the next step's risk says nothing of hosts that were given up | fixed |
 | [3821](3821-next-step-beside-a-restored-host.md) | the next step isn't enough beside a host that has gone back | **open** |
 | [3822](3822-old-survivor-hides-the-fork.md) | a node of 0.3.0 that runs on through a restore hides the fork | **open** |
