@@ -40,7 +40,7 @@ The places that do need everybody: blind deletes, the search for a migration's s
 
 ## Figures
 
-[The manual](../docs/gateway-only.md#what-they-cost) has what a thousand cost the voters. Idle, that is their pings: each storage node watches 60. With six storage nodes each would watch all 1,000, or 8,000 datagrams a second; that wasn't run.
+[The manual](../docs/gateway-only.md#what-they-cost) has what a thousand cost the voters. Idle, that is their pings and probes: each storage node watches 60. With six storage nodes each would watch all 1,000, or 8,000 datagrams a second; that wasn't run.
 
 The main number is there too, from three pairs of runs in turn on three shared cores, at a load of 26 to 41. The gateway-only node was worse after the freeze in all three, by 13, 1.5 and 0.5 ms. Before the freeze the pairs differ by more than that in both directions, so the noise is larger than any difference. It wasn't measured on quiet cores, or across a real network.
 
