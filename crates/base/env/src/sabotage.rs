@@ -34,6 +34,10 @@ pub enum Rule {
     TrustLateWriters,
     /// A writer gives a newcomer its mark before the old set has stored the move, as one of 0.3.0 does.
     BriefNewcomersAtOnce,
+    /// A node that claims an older release has any keeper that never stopped void the notes of copies, as 0.3.0 does.
+    OlderNodesVoidCopies,
+    /// Such a node's notes count like any other's, and it salvages like any other.
+    TrustOlderNodes,
     /// A checkpoint goes ahead when one holder has the data.
     CheckpointOnOneCopy,
     /// A surplus copy is dropped without asking the holders.

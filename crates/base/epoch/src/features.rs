@@ -35,7 +35,8 @@ pub enum Feature {
     Schedules,
     /// Disks whose ids say that they are striped, and the catalog's record that hands such an id out.
     StripedDisks,
-    /// Every keeper that may have been restored asks a writer's other keepers before it gives up a log.
+    /// Every keeper that may have been restored asks a writer's other keepers before it gives up a log, and
+    /// every node sees the fork beside a keeper that has run on through a restore.
     WaryKeepers,
     /// A command may pass over the withdrawal of a part at a removed node, which a disk's writer must allow for.
     QuietWithdrawals,

@@ -96,6 +96,8 @@ pub(crate) struct Answers {
     pub branch: BranchId,
     /// The highest roster heard in that branch.
     pub roster: Option<Roster>,
+    /// Only under [`Rule::OlderNodesVoidCopies`].
+    pub acts_as_older: bool,
 }
 
 impl Answers {
@@ -109,6 +111,7 @@ impl Answers {
             ends_in_doubt: Vec::new(),
             branch: BranchId::default(),
             roster: None,
+            acts_as_older: false,
         }
     }
 

@@ -5,6 +5,8 @@
 
 use std::collections::BTreeSet;
 
+use kelpie_env::sabotage::{Rule, broken};
+use kelpie_epoch::{Feature, View};
 use kelpie_types::{COPIES, NodeId, Position};
 use serde::{Deserialize, Serialize};
 
@@ -12,6 +14,7 @@ use crate::ancestry::{BranchId, Stranding};
 use crate::answers::{Answers, Trust};
 use crate::messages::Standing;
 use crate::record::Generation;
+use crate::roster::Seat;
 
 /// The author and position of a keeper's last record. Within a branch it only grows.
 pub(crate) type LogEnd = (Generation, Position);
@@ -33,6 +36,13 @@ impl Fork {
     pub fn is_empty(&self) -> bool {
         self.ahead.is_empty()
     }
+}
+
+/// Whether the node runs 0.3.0, unlike this one. It sees no fork beside a keeper that has run on through a restore, so
+/// its salvage would take up the undone writes, whichever side was chosen.
+pub fn may_miss_forks(view: &View, node: NodeId, me: NodeId) -> bool {
+    let is_wary = |node| view.has_release_with(node, Feature::WaryKeepers.format());
+    view.releases.contains_key(&node) && !is_wary(node) && is_wary(me) && !broken(Rule::TrustOlderNodes)
 }
 
 impl Standing {
@@ -69,14 +79,34 @@ impl Answers {
     fn is_lost_to_a_restore(&self) -> bool {
         let is_restored = |seat| self.standing_of(seat).is_some_and(|it| it.started_on_copy);
         let is_lost = |seat| self.trust(seat) == Trust::Lost && is_restored(seat);
-        self.roster.as_ref().is_some_and(|roster| !roster.survives(is_lost))
+        !self.acts_as_older && self.roster.as_ref().is_some_and(|roster| !roster.survives(is_lost))
+    }
+
+    /// A keeper of 0.3.0 that has run on through a restore notes the log as stranded at its own end, and keeps that note
+    /// when it is upgraded. So while the format admits one, the restored keepers' notes are the only ones that count.
+    /// Those keepers are known by having lost their seats, which outlasts their reboots and the notes of copies.
+    fn notes_of_the_restored(&self, branch: BranchId) -> Option<Vec<Stranding<LogEnd>>> {
+        if self.view.allows(Feature::WaryKeepers) || self.acts_as_older || broken(Rule::TrustOlderNodes) {
+            return None;
+        }
+        let roster =
+            self.roster.as_ref().filter(|it| !it.survives(|seat| self.trust(seat) == Trust::Lost))?;
+        let has_seat = |it: Seat| roster.all_seats().any(|seat| seat.tenure == it.tenure);
+        let unseated = self.by_node.values().filter(|it| it.is_on(branch) && !it.seat.is_some_and(has_seat));
+        let notes =
+            unseated.filter_map(|it| it.stranding).filter(|it| it.is_of_copy() || it.branch == branch);
+        Some(Vec::from_iter(notes)).filter(|notes| notes.len() >= COPIES)
     }
 
     /// Nothing fences a stranded log's writer, so its records may go on arriving after the note was made.
     fn stranded_at(&self, branch: BranchId) -> Option<LogEnd> {
         let proven = self.by_node.values().filter(|it| it.is_on(branch) && it.is_unstopped());
         let proven = proven.filter(|_| !self.is_lost_to_a_restore());
-        Stranding::end_of(branch, self.by_node.values().filter_map(|standing| standing.stranding))
+        self.notes_of_the_restored(branch)
+            .map_or_else(
+                || Stranding::end_of(branch, self.by_node.values().filter_map(|it| it.stranding)),
+                |notes| Stranding::end_of(branch, notes.into_iter()),
+            )
             .map(|noted| proven.map(|it| it.end).fold(noted, Ord::max))
             .or_else(|| self.restored_to(branch))
     }

@@ -4,7 +4,8 @@ use std::time::Duration;
 
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
-use kelpie_epoch::{Member, Sickness, State};
+use kelpie_env::sabotage::{Rule, broken};
+use kelpie_epoch::{Feature, Member, Sickness, State};
 use kelpie_peers::{Call, CallError, Reliable};
 use kelpie_types::{KEEPERS, LogId, NodeId, Set};
 
@@ -79,6 +80,8 @@ impl Logs {
         let durable = purpose == Purpose::Verify;
         let view = self.peers().view();
         let mut answers = Answers::new(log, view.clone(), fence.is_some());
+        answers.acts_as_older = broken(Rule::OlderNodesVoidCopies)
+            && !view.has_release_with(self.peers().me(), Feature::WaryKeepers.format());
         let mut asked = Set::default();
         let mut calls = FuturesUnordered::new();
         let mut to_ask = self.0.keeper_hints.get(log).unwrap_or_default().into_vec();

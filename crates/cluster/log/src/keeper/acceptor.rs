@@ -11,6 +11,7 @@ use kelpie_types::{LogId, NodeId};
 use super::Keeper;
 use super::kept::Kept;
 use crate::claim::Claim;
+use crate::forks::may_miss_forks;
 use crate::messages::{Ask, AskWithEnd, Authority, Brief, Dismiss, Holdings, Install, Refusal, Standing};
 use crate::record::Generation;
 use crate::roster::{Roster, Seat};
@@ -60,6 +61,13 @@ impl Keeper {
         let Some(kept) = logs.get_mut(&ask.log) else {
             return Standing { epoch, is_unlisted, room, ..Standing::default() };
         };
+        // 0.3.0 heeds no refusal in a salvage, but waits for the silent, and takes an impossible answer for silence.
+        if ask.fence.is_some() && kept.fork().is_some() && may_miss_forks(&view, from, self.peers.me()) {
+            return Standing {
+                promised: Generation { round: u64::MAX, ..kept.duty.promised },
+                ..Standing::default()
+            };
+        }
         let fence =
             ask.fence.filter(|&generation| kept.duty.tenure.is_some() && generation >= kept.duty.promised);
         let holdings = fence.map(|generation| {

@@ -66,7 +66,10 @@ async fn confirm_if_asked(cluster: &Cluster) {
 impl LeftOut {
     /// Ends with all the others running.
     async fn of_a_restore(cluster: &Cluster, plan: Plan) -> Self {
-        let node = save_older(cluster, plan.is_voter).await;
+        Self::around(cluster, save_older(cluster, plan.is_voter).await, plan).await
+    }
+
+    async fn around(cluster: &Cluster, node: usize, plan: Plan) -> Self {
         let backups = Vec::from_iter(cluster.nodes().map(|it| cluster.machine(it).drive().copy()));
         let guest = cluster.server(node).open("disk").await.unwrap();
         write_slots(&guest, SLOTS, NEWER).await;
@@ -656,4 +659,118 @@ fn moving_three_folders_after_an_unanswered_write_needs_no_choice() {
         confirm_if_asked(&cluster).await;
         expect_whole(&cluster, OLDER).await;
     });
+}
+
+/// The host that is left out still runs 0.3.0, and never stops.
+#[cfg(feature = "sabotage")]
+mod older_survivor {
+    use kelpie_env::sabotage::{self, Rule};
+    use kelpie_membership::Release;
+
+    use super::*;
+
+    const UNSTOPPED: Plan = Plan { stop: |_| {}, ..BESIDE_ANCHORS };
+
+    fn simulate(seed: u64, script: impl AsyncFn(&Cluster, usize)) {
+        sabotage::set(&[Rule::OlderNodesVoidCopies]);
+        Cluster::simulate(seed, Layout { newest_format: 11, ..Layout::of(7) }, async |cluster| {
+            let older = save_older(&cluster, false).await;
+            cluster.newest_format.set(Release::this().newest_format);
+            for node in cluster.nodes().filter(|&it| it != older) {
+                upgrade(&cluster, node).await;
+                cluster.until_healthy(RECOVERY).await;
+            }
+            cluster.sleep(secs(60)).await;
+            script(&cluster, older).await;
+        });
+        sabotage::set(&[]);
+    }
+
+    async fn upgrade(cluster: &Cluster, node: usize) {
+        cluster.machine(node).kill();
+        cluster.start(node);
+        cluster.sleep(secs(20)).await;
+    }
+
+    fn keep_the_backup(cluster: &Cluster, older: usize) -> ClusterCommand {
+        let restored = cluster.nodes().filter(|&it| it != older);
+        ClusterCommand::KeepHistory { nodes: restored.map(|it| cluster.member(it).name.clone()).collect() }
+    }
+
+    async fn expect_refusal(cluster: &Cluster, through: usize, command: ClusterCommand, words: &str) {
+        let outcome = format!("{:?}", cluster.server(through).administer(command).await);
+        assert!(outcome.contains(words), "{outcome}");
+    }
+
+    /// Bug 3822.
+    #[test]
+    fn it_hides_no_fork_and_the_backup_can_be_kept_once_it_is_upgraded() {
+        for seed in 0..4 {
+            let plan = Plan { is_written_back: seed & 1 > 0, do_others_reboot: seed & 2 > 0, ..UNSTOPPED };
+            simulate(seed, async |cluster, older| {
+                let left_out = LeftOut::around(cluster, older, plan).await;
+                confirm_if_asked(cluster).await;
+                left_out.expect_a_fork(cluster).await;
+                let newer = (older + 1) % 7;
+                for through in [older, newer] {
+                    let plain = ClusterCommand::AcceptLoss { lost: Vec::new() };
+                    expect_refusal(cluster, through, plain, "two histories").await;
+                }
+                expect_refusal(cluster, newer, keep_the_backup(cluster, older), "older release").await;
+                upgrade(cluster, older).await;
+                left_out.expect_a_fork(cluster).await;
+                administer(cluster, keep_the_backup(cluster, older)).await;
+                expect_whole(cluster, OLDER).await;
+            });
+        }
+    }
+
+    /// Bug 3822.
+    #[test]
+    fn emptying_it_ends_the_fork() {
+        simulate(0, async |cluster, older| {
+            let left_out = LeftOut::around(cluster, older, Plan { is_written_back: true, ..UNSTOPPED }).await;
+            left_out.expect_a_fork(cluster).await;
+            cluster.destroy(older);
+            cluster.newest_format.set(11);
+            left_out.start(cluster).await;
+            let plain = ClusterCommand::AcceptLoss { lost: Vec::new() };
+            assert_eq!(cluster.server((older + 1) % 7).administer(plain).await, Some(Ok(())));
+            expect_whole(cluster, OLDER).await;
+        });
+    }
+
+    #[test]
+    fn an_ordinary_loss_is_accepted_beside_it() {
+        simulate(0, async |cluster, older| {
+            let guest = cluster.server(older).open("disk").await.unwrap();
+            write_slots(&guest, SLOTS, NEWER).await;
+            let keepers = locate(cluster, "disk").await.0;
+            drop(guest);
+            let lost = Vec::from_iter(keepers.into_iter().filter(|&it| it != older).take(3));
+            lost.iter().for_each(|&it| cluster.destroy(it));
+            cluster.sleep(secs(30)).await;
+            let newer = cluster.nodes().find(|it| *it != older && !lost.contains(it)).unwrap();
+            let lost = lost.iter().map(|&it| cluster.member(it).name.clone()).collect();
+            let outcome = cluster.server(newer).administer(ClusterCommand::AcceptLoss { lost }).await;
+            assert_eq!(outcome, Some(Ok(())));
+            let guest = open(cluster, "disk").await;
+            write_slots(&guest, SLOTS, NEWER + 1).await;
+            expect_slots(&guest, SLOTS, NEWER + 1).await;
+        });
+    }
+
+    /// Bug 3822. That release refuses nothing, and has the nodes salvage in the order of the epoch.
+    #[test]
+    fn it_salvages_no_forked_log_even_if_the_choice_is_sent_through_it() {
+        for seed in 0..8 {
+            simulate(seed, async |cluster, older| {
+                let left_out = LeftOut::around(cluster, older, UNSTOPPED).await;
+                left_out.expect_a_fork(cluster).await;
+                let outcome = cluster.server(older).administer(keep_the_backup(cluster, older)).await;
+                assert_eq!(outcome, Some(Ok(())));
+                expect_whole(cluster, OLDER).await;
+            });
+        }
+    }
 }

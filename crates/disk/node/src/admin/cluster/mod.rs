@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use futures::{StreamExt, stream};
 use kelpie_epoch::{Feature, View, survivors_needed};
-use kelpie_log::KnownRoster;
+use kelpie_log::{Fork, KnownRoster};
 use kelpie_membership::{Awaited, Margin, OrderTicket, Request, RequestError, SecretChange};
 use kelpie_node_api::{ClusterCommand, Error, Refusal};
 use kelpie_peers::{Call, Handling, Kind, WhileAlive, policy};
@@ -276,7 +276,8 @@ impl ClusterAdmin {
         let lost = ids_to_give_up(view, names)?;
         // Gateways too: a salvage must reach every writer and every cache, or else bar it.
         let reports = self.reports.gather_from_everybody(view, |_| true).await;
-        let is_forked = reports.iter().flatten().any(|report| !report.keeper.forks.is_empty());
+        let mut forks = Fork::default();
+        reports.iter().flatten().for_each(|report| forks.add(&report.keeper.forks));
         for (member, report) in view.everybody().zip(reports) {
             let is_aside = match &report {
                 Some(report) => report.is_folder_aside(),
@@ -295,10 +296,22 @@ impl ClusterAdmin {
             };
             return Err(Refusal::Unsafe { why }.into());
         }
-        if is_forked && lost.is_empty() && kept.is_empty() {
+        if !forks.is_empty() && lost.is_empty() && kept.is_empty() {
             let why = "some logs have two histories; `kelpie status` names the sides, and `accept-loss --keep` \
                        chooses one";
             return Err(Refusal::Unsafe { why: why.into() }.into());
+        }
+        let may_choose_unasked = |&&node: &&NodeId| {
+            self.may_miss_forks(view, node) && view.member(node).is_some() && !lost.contains(&node)
+        };
+        let older = Vec::from_iter(forks.ahead.union(&forks.others).filter(may_choose_unasked));
+        if !older.is_empty() {
+            let names = Vec::from_iter(older.into_iter().map(|&node| view.name_of(node))).join(", ");
+            let why = format!(
+                "some logs have two histories, and the older release on {names} could go on from the wrong one. \
+                 Restart {names} with this release first"
+            );
+            return Err(Refusal::Unsafe { why }.into());
         }
         self.cx.request(Request::AcceptLoss { lost }, ticket).await?;
 
@@ -308,11 +321,18 @@ impl ClusterAdmin {
             // One that is down or sick may be the last keeper of some log, so the work isn't done without it.
             // The sick come last, and so are left only what nobody else could do.
             let mut members = Vec::from_iter(view.everybody());
-            members.sort_by_key(|member| member.sickness.is_some());
+            members.sort_by_key(|member| (self.may_miss_forks(&view, member.id), member.sickness.is_some()));
+            let mut are_others_done = true;
             for member in members {
+                // The others may find a fork only now, or have yet to settle one, so it waits for all their logs.
+                let is_older = self.may_miss_forks(&view, member.id);
+                if is_older && !are_others_done {
+                    break;
+                }
                 let salvage = Salvage { epoch: view.number, kept: kept.into() };
                 let reply = self.cx.peers.call(member.id, salvage).await;
                 outcome = outcome.max(reply.unwrap_or(Salvaged::Unfinished));
+                are_others_done &= is_older || outcome == Salvaged::Done;
             }
             // Keepers speak only for the logs that they have.
             match (outcome, self.cx.catalog.replace_lost_shards().await) {
@@ -329,6 +349,10 @@ impl ClusterAdmin {
             }
         }
         Err(Error::Unknown)
+    }
+
+    fn may_miss_forks(&self, view: &View, node: NodeId) -> bool {
+        kelpie_log::may_miss_forks(view, node, self.cx.peers.me())
     }
 
     /// A holder that has yet to hear of the loss would still take changes from the writers of the logs to be salvaged.
