@@ -16,7 +16,7 @@ A power cut was SIGKILL and the loss of the run directories, so no write was tor
 | Promise | Runs | Verdict |
 |---|---|---|
 | A host that runs on through a restore costs the backup nothing (bugs 3520 to 3522, 3600 and 3601), with every host on 0.4.0 | 6 in format 12, and 4 in format 11, one of which was upgraded after the backup | Held, whether it was emptied or the backup was kept. No write was answered after the restore, and health returned. |
-| The same, if that host runs 0.3.0 | 10 | **In part.** It erased nothing: the backup was whole after a power cut (3), or if the host was emptied (2). Otherwise it is bug 3822. |
+| The same, if that host runs 0.3.0 | 10 | **In part.** It erased nothing: the backup was whole after a power cut (3), or if the host was emptied (2). Otherwise it was bug 3822, whose fix showed [bug 3890](bugs/3890-old-survivor-costs-restored-blocks.md). |
 | The same, if the restored hosts run 0.3.0 | 3, and 2 with every host on it | Not promised, and 4 lost blocks, as that release does. |
 | C12: an upgrade host by host, with no error to a guest, and a way back | 5, each of 12 restarts, with 117,000 requests and 12 power cuts in all | Held. Restarts came with reboots, kills of another host and cut links. With anchors that are no evidence, a cut took `confirm-voter`, as `Next` said. |
 | New features are refused until `cluster upgrade`, with a way out | Protection, the trash, groups, labels and clones of a disk, in each upgrade | Held. Protection and groups were tried again afterwards. |

@@ -1,10 +1,6 @@
 # Bug 3822: a node of 0.3.0 that runs on through a restore hides the fork
 
-Status: open.
-
-Harm: data.
-
-Known issue: If a cluster's folders are restored while one host runs on, and any host still runs 0.3.0, `status` may show no two histories. Disks then read undone writes, or give errors for restored blocks. Stop every node before a restore, and empty any host that was left out before you run `accept-loss`. No test repeats it.
+Status: fixed.
 
 ## How it showed
 
@@ -21,10 +17,35 @@ In 7 runs of 7 `status` named no fork. So `accept-loss --keep` was refused, and 
 
 ## Cause
 
-Only by reading. A keeper that never stopped voids the copies' notes. 0.4.0 makes an exception once three seats are lost on copies (`is_lost_to_a_restore`), and 0.3.0 doesn't.
-So the survivor notes the log as stranded at its own end. `stranded_at` prefers such a note to the copies', and then nobody is a latecomer.
+A keeper that never stopped voids the copies' notes. 0.4.0 makes an exception once three seats are lost on copies (`is_lost_to_a_restore`), and 0.3.0 doesn't.
+So the survivor notes the log as stranded at its own end. `stranded_at` preferred such a note to the copies', and then nobody was a latecomer.
+The simulator confirms it: with only that exception off on the survivor (`OlderNodesVoidCopies`), `status` names no fork.
 
-## Why it stays
+## Fix
 
-It was found after the last changes of 0.4.0. It takes a restore that breaks the runbook's first step, in the middle of an upgrade.
-An untried fix is to go by the copies' notes first while the log is lost to a restore. But a stranded note may have replaced those, and a node of 0.3.0 may lead the salvage.
+1. In format 11, once three seats are lost and three keepers with no seat have notes, only their notes count. That outlasts their reboots, and the survivor's upgrade, which keeps its note. The fork then shows, so both releases refuse a plain `accept-loss`.
+2. A node of 0.4.0 refuses any `accept-loss` while a node of 0.3.0 keeps a forked log, since that one's salvage would take up its own tail. The way out is to upgrade it, or empty it.
+3. In a salvage that does go ahead, nodes of 0.3.0 come last, and only once the others are done.
+4. `--keep` may be sent through the node of 0.3.0, which has none of those rules. So a keeper that has found a fork answers that node's fence with an impossible generation. 0.3.0 takes that for silence, and salvages nothing while a keeper is silent. The other keepers then salvage the log.
+
+The first rule acts only in format 11, and the others only beside an older release. With the fix off and on, 14 seeds of 14 had the same traces, 8 of them with `--restores`.
+
+| Option | |
+|---|---|
+| Only refuse `accept-loss` | Only thought through. The survivor's note outlasts its upgrade, so emptying it would be the only way out, and nothing would say which host that is. |
+| Prefer the copies' notes, and never replace them | Only thought through. Later folders could then replace all but two, and complete the log, which is bug 917. |
+
+## Tests
+
+The simulator's `left_out::older_survivor` takes each way out. Three of its tests fail with `TrustOlderNodes`, which turns all four rules off, and the fourth is an ordinary loss beside an older node. No test fails for the third or fourth rule alone, as far as is known, and the model has no older release.
+
+Real processes, with busy guests, showed the fork in every run.
+
+| Way out | Runs | The backup was whole in |
+|---|--:|--:|
+| Upgrade the survivor, then `--keep` | 2 | 1. The other is [bug 3890](3890-old-survivor-costs-restored-blocks.md). |
+| `--keep` through the survivor | 1 | 1 |
+
+## What is left
+
+By reading only: restored hosts that run 0.3.0 keep their seats, so with fewer than three restored keepers of 0.4.0 this is still [bug 1728](1728-later-folder-is-taken-up.md) as that release has it. And a salvage that is cut short has new seats, so the survivor's note counts again unless it has been upgraded and has looked at the log since.
