@@ -43,8 +43,9 @@ Real processes, with busy guests, showed the fork in every run.
 
 | Way out | Runs | The backup was whole in |
 |---|--:|--:|
-| Upgrade the survivor, then `--keep` | 2 | 1. The other is [bug 3890](3890-old-survivor-costs-restored-blocks.md). |
-| `--keep` through the survivor | 1 | 1 |
+| Upgrade the survivor, then `--keep` | 4 | 3. The other is [bug 3890](3890-old-survivor-costs-restored-blocks.md). |
+| `--keep` through the survivor | 2 | 2 |
+| Empty the survivor, then a plain `accept-loss` | 1 | 1 |
 
 ## What is left
 
