@@ -16,6 +16,8 @@ Among 30 nodes on ten machines, each fetched about 1 MB a second under the load.
 
 The objects had two blocks each, so these figures say little of full ones. But any write that a stand-in takes makes such a small copy.
 
+**It may also show on one machine.** At 9e22c155, eleven trials of the audit ran at once beside builds and seeds, at a load of up to 376 on 32 cores. Eight of the first ten to end failed, and those that we read had missed their 120 s for recovery. Repair never stood still, and the count of partitions to compare kept rising. Three of them then passed in 34 to 43 s, with the same binary and seed, once the seeds ran at idle priority. No earlier build was tried under that load, so a regression isn't ruled out.
+
 ## Suspects
 
 None has been tried. All are from reading `holder/recovery/`.
