@@ -42,7 +42,7 @@ pub fn membership_config(index: usize) -> kelpie_membership::Config {
         repair_after: Duration::from_secs(60),
         convert: false,
         trust_drives: false,
-            gateway_only: false,
+        gateway_only: false,
         release: kelpie_membership::Release::this(),
     }
 }
