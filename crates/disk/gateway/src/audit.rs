@@ -18,6 +18,8 @@ use crate::{Gateway, Settle, timeouts};
 
 /// A judgement takes up no further page of the inode after this many reads, so that its caller can pace them.
 const READS_PER_JUDGEMENT: u64 = 64;
+/// A keeper is picked at random, and most of them have the newest mark.
+const MARKS_PASSED_OVER_MAX: usize = 8;
 
 /// What an audit is to do about some copies.
 #[derive(Default)]
@@ -124,6 +126,18 @@ impl Gateway {
         Some(id_of(&self.logs.read_mark(disk.into()).await.ok()?))
     }
 
+    async fn mark_to_judge_by(&self, disk: DiskId) -> Option<Mark> {
+        let mut passed_over = 0;
+        loop {
+            let mark = self.logs.read_mark(disk.into()).await.ok()?;
+            let is_outdated = self.outdated_marks.includes(disk, mark.through(), self.rt().now());
+            if !is_outdated || passed_over == MARKS_PASSED_OVER_MAX {
+                return Some(mark);
+            }
+            passed_over += 1;
+        }
+    }
+
     /// Whether the disk's writer confirms that no branch has followed this one. A branch is on record before it has
     /// any object, so any other that has been seen by now has ended, or was undone.
     async fn is_still_in(&self, disk: DiskId, branch: Branch) -> bool {
@@ -142,10 +156,10 @@ impl Gateway {
         objects: &[ObjectId],
         cost: &Cell<AuditCost>,
     ) -> Option<Judgement> {
-        let deadline = self.peers.deadline(timeouts::AUDIT);
+        let (deadline, through) = (self.peers.deadline(timeouts::AUDIT), Cell::new(None));
         let by_checkpoint = async {
-            let (mark, pages) =
-                (self.logs.read_mark(disk.into()).await.ok()?, Metered { gateway: self, cost });
+            let (mark, pages) = (self.mark_to_judge_by(disk).await?, Metered { gateway: self, cost });
+            through.set(Some(mark.through()));
             let mut meta = load(&mark, &pages).await?;
             let lost_writes = meta.lost_writes.clone();
             meta.lost_writes.iter_mut().for_each(|write| write.promoted = None);
@@ -179,8 +193,13 @@ impl Gateway {
             let basis = is_settled.then(|| id_of(&mark));
             Some(Judgement { garbage: all, left_behind, judged, deleted_root, basis })
         };
-        if let Ok(Some(judged)) = self.rt().deadline(deadline, by_checkpoint).await {
-            return Some(judged);
+        match (self.rt().deadline(deadline, by_checkpoint).await, through.get()) {
+            (Ok(Some(judged)), Some(through)) => {
+                self.outdated_marks.note_readable(disk, through, self.rt().now());
+                return Some(judged);
+            }
+            (_, Some(through)) => self.outdated_marks.note_unreadable(disk, through),
+            (_, None) => {}
         }
         let fate = self.catalog.fate(disk, self.peers.deadline(timeouts::AUDIT)).await;
         (fate == Ok(Fate::Dead)).then(|| Judgement {

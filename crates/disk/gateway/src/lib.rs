@@ -33,6 +33,7 @@ mod handle;
 mod inode_cache;
 mod io;
 mod messages;
+mod outdated;
 mod ownership;
 mod pool;
 mod relocation;
@@ -96,6 +97,7 @@ pub struct Gateway {
     cache: Rc<cache::Cache>,
     /// Paces the written blocks that checkpoints put in the cache.
     cache_fill: Pacer,
+    outdated_marks: outdated::OutdatedMarks,
     budget: Arc<budget::Budget>,
     load: io::fairness::ThreadLoad,
     events: events::Events,
@@ -136,6 +138,7 @@ impl Gateway {
             node: OnceCell::new(),
             cache: Rc::new(cache::Cache::new(common.blocks.clone(), inodes)),
             cache_fill: Pacer::new(peers.rt().clone(), Duration::ZERO),
+            outdated_marks: outdated::OutdatedMarks::default(),
             budget: common.budget.clone(),
             load: io::fairness::ThreadLoad::default(),
             events: events::Events::new(peers.rt().clone()),
