@@ -1,6 +1,10 @@
 # Bug 3822: a node of 0.3.0 that runs on through a restore hides the fork
 
-Status: fixed.
+Status: partly fixed.
+
+Harm: data.
+
+Known issue: A host that still runs 0.3.0, and runs on while the others are restored, can bring undone writes back and turn restored blocks into errors. That takes a log with fewer than three restored keepers on 0.4.0, an `accept-loss` that is cut short or is sent through that host before `status` shows two histories, or a `cluster upgrade` before the choice. Stop every node before a restore. If one was missed, stop it and restore again. No test repeats it.
 
 ## How it showed
 
@@ -50,3 +54,8 @@ Real processes, with busy guests, showed the fork in every run.
 ## What is left
 
 By reading only: restored hosts that run 0.3.0 keep their seats, so with fewer than three restored keepers of 0.4.0 this is still [bug 1728](1728-later-folder-is-taken-up.md) as that release has it. And a salvage that is cut short has new seats, so the survivor's note counts again unless it has been upgraded and has looked at the log since.
+
+A second reading, by a model that didn't write the fix, found two more, and tried neither:
+
+- The first rule ends with `cluster upgrade`, which a fork doesn't stop. The upgraded survivor replaces its note only after a look that every member answers. If the format is raised first, the old note counts again.
+- The fourth rule acts only once a keeper has found the fork. A plain `accept-loss` through the node of 0.3.0 meets no rule before then.

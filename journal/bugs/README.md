@@ -797,7 +797,7 @@ Each bug that isn't fixed is among the [known issues](../../README.md#known-issu
 | [3805](3805-the-warning-ends-once-the-node-is-out.md) | the status stops saying that a node without its log device serves guests, once that is out | fixed |
 | [3820](3820-risk-omits-given-up-hosts.md) | the next step's risk says nothing of hosts that were given up | fixed |
 | [3821](3821-next-step-beside-a-restored-host.md) | the next step isn't enough beside a host that has gone back | **open** |
-| [3822](3822-old-survivor-hides-the-fork.md) | a node of 0.3.0 that runs on through a restore hides the fork | fixed |
+| [3822](3822-old-survivor-hides-the-fork.md) | a node of 0.3.0 that runs on through a restore hides the fork | **partly fixed** |
 | [3840](3840-a-disk-out-of-service-expires-its-vms-runs.md) | runs of part of a VM expire every backup of the whole VM | fixed |
 | [3841](3841-one-run-taken-twice.md) | backups with the same `run` can be of two instants | fixed |
 | [3842](3842-a-stopped-vms-disks-share-a-run.md) | disks that were taken one by one have the same `run` | fixed |
