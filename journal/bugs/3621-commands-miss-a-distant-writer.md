@@ -20,3 +20,5 @@ A snapshot now takes 4.2 to 6.6 s with round trips of 600 ms, and 5.0 to 13.7 s 
 ## Tests
 
 `links::commands_reach_a_writer_whose_answers_take_over_half_a_second`.
+
+With round trips of 1 s, one command in 22 still failed: [bug 3910](3910-distant-writer-seems-silent.md).

@@ -804,5 +804,6 @@ Each bug that isn't fixed is among the [known issues](../../README.md#known-issu
 | [3870](3870-health-dips-while-shards-change-hands.md) | health leaves `ok` while the founder hands over the catalog's shards | **open** |
 | [3890](3890-old-survivor-costs-restored-blocks.md) | a node of 0.3.0 that runs on through a restore can cost restored blocks | **open** |
 | [3900](3900-a-keeper-with-an-old-mark-stalls-audits.md) | one keeper's old mark makes audits of a deleted disk fail | fixed |
+| [3910](3910-distant-writer-seems-silent.md) | a command misses a distant writer that seems silent between its answers | fixed |
 
 <!-- End of the list. -->

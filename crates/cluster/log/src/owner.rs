@@ -74,6 +74,7 @@ impl Logs {
         let mut unanswered = Unanswered { maybe_done: false };
         let (mut failed, mut given_up, mut was_turned_away) = (None, None, false);
         let (mut pause, mut busy_pause) = (PAUSE_MIN, PAUSE_MAX);
+        let mut last_began = self.rt().now();
         while self.rt().now() < deadline {
             let hint = self.0.owner_hints.get(log).filter(|&node| !self.is_passed_over(node, failed));
             let owner = match hint {
@@ -87,9 +88,20 @@ impl Logs {
             // One that was given up, and has answered the search for a detour since, is only far away.
             let began = self.rt().now();
             let was_distant = |(node, at)| node == owner && began - at < DISTANCE_MEMORY;
-            let is_distant = (given_up == Some(owner)
-                || self.0.distant_owners.get(log).is_some_and(was_distant))
-                && self.peers().silence(owner) < OWNER_SILENCE;
+            let may_be_distant =
+                given_up == Some(owner) || self.0.distant_owners.get(log).is_some_and(was_distant);
+            // So far away, it seems silent whenever a ping is under way. Yet it has answered since a keeper was asked.
+            let is_between_answers = may_be_distant
+                && was_turned_away
+                && (OWNER_SILENCE..DISTANT_OWNER_SILENCE.min(began - last_began))
+                    .contains(&self.peers().silence(owner));
+            if is_between_answers {
+                // What is left of this search may be too short for it.
+                self.0.distant_owners.remember(log, (owner, began));
+            }
+            last_began = began;
+            let is_distant =
+                is_between_answers || (may_be_distant && self.peers().silence(owner) < OWNER_SILENCE);
             let silence = if is_distant { DISTANT_OWNER_SILENCE } else { OWNER_SILENCE };
             let call =
                 self.peers().call(owner, request.clone().with(WhileAlive { timeout: patience, silence }));

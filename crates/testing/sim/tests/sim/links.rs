@@ -415,17 +415,29 @@ fn hosts_that_all_reach_one_other_are_not_all_marked_down() {
 #[test]
 fn commands_reach_a_writer_whose_answers_take_over_half_a_second() {
     for (seed, millis) in (0..4).flat_map(|seed| [(seed, 300), (seed, 500)]) {
-        Cluster::simulate(seed, Layout::of(5), async |cluster| {
-            // The founder writes the catalog too.
-            let slow = seed as usize % 2;
-            let guest = create(&cluster, "disk", slow).await;
-            cluster.machine(slow).set_extra_latency(Duration::from_millis(millis));
-            for (nth, through) in [2, 2, 3, 2].into_iter().enumerate() {
-                let command = DiskCommand::CreateSnapshot { snapshot: format!("s{nth}") };
-                let outcome = cluster.server(through).execute("disk", command).await;
-                assert_eq!(outcome, Ok(()), "seed {seed}, {millis} ms, command {nth}");
-                write_block(&guest, 0, nth as u64).await;
-            }
-        });
+        take_snapshots_at_a_distant_writer(seed, millis);
     }
+}
+
+/// Bug 3910. It takes a ping that happens to be under way, so one schedule proves little.
+#[test]
+fn commands_reach_a_distant_writer_that_seems_silent_between_its_answers() {
+    for (seed, millis) in (0..20).flat_map(|seed| [(seed, 500), (seed, 600)]) {
+        take_snapshots_at_a_distant_writer(seed, millis);
+    }
+}
+
+fn take_snapshots_at_a_distant_writer(seed: u64, millis: u64) {
+    Cluster::simulate(seed, Layout::of(5), async |cluster| {
+        // The founder writes the catalog too.
+        let slow = seed as usize % 2;
+        let guest = create(&cluster, "disk", slow).await;
+        cluster.machine(slow).set_extra_latency(Duration::from_millis(millis));
+        for (nth, through) in [2, 2, 3, 2].into_iter().enumerate() {
+            let command = DiskCommand::CreateSnapshot { snapshot: format!("s{nth}") };
+            let outcome = cluster.server(through).execute("disk", command).await;
+            assert_eq!(outcome, Ok(()), "seed {seed}, {millis} ms, command {nth}");
+            write_block(&guest, 0, nth as u64).await;
+        }
+    });
 }
