@@ -164,6 +164,7 @@ The author of these changes wrote these rows.
 |---|---|
 | `message_loss::a_large_cluster_reports_ok_nearly_every_time` | It failed for [bug 3870](bugs/3870-health-dips-while-shards-change-hands.md), which needs no lost message. Unchanged but for its name, it is one of that bug's expected failures. The test of this name now begins 4 s later, once the founder has handed over, with the same seed, loss, 50 statuses and limit of 2. |
 | `old_sets::dates::a_deposed_writer_that_wakes_…` | It pauses a writer and two keepers, and waits for health. In seed 0 those three had become keepers of one shard, which then rightly waits for them. The writer is now the first node that shares neither a shard nor the voters' set with both. Seeds, steps and assertions are the same. **It no longer shows bug 280:** with `begin_move` made to date both sets, it passes, and so did the unchanged test at `808a89dd`. In both seeds the writer wakes, begins its move, but has already resigned on the new epoch (`resign_without_quorum`). |
+
 ## A second reading, of `808a89dd..b54de425`
 
 A model that wrote none of these changes read every line that an existing test, harness, nemesis or model lost, beside the authors' rows above. It ran none of them, and left out the benchmark, its scripts for fleets and format 12's record.
@@ -194,6 +195,30 @@ A model that wrote none of these changes read every line that an existing test, 
 | `draft.rs`'s unit test | It has the body of `is_empty`, which has gone. |
 
 `--groups` is new, and always has the standard bounds, so no seed has groups at the lowest limits.
+
+## Three scripts of salvages
+
+The author of these changes wrote these rows.
+
+| Test | Change, and why it is as strict |
+|---|---|
 | `salvage::holds::a_clone_whose_snapshot_moved_past_the_leap_…` | It gave the snapshot's record 20 ms to reach the spared keepers. Where its own cuts lay between the writer and the catalog, the command's ticket took 520 ms, so the record went only to the three that it then destroyed. It now freezes two keepers' drives where it cut their links, and switches keepers once both spared ones have the record in their files. The assertions and seeds are the same. Getting the ticket before the cuts was tried first, and lost the snapshot in 3 seeds of 10, and the write before it too. That ended once the ticket came after the freeze, or 16 s before it. So it probably put a record on only the three, and a salvage stops at a hole |
 | `salvage::returning_blocks`, all of them | Their search for a slot on just the three lost hosts ran off the end of the disk. A disk has 32 stripes, so one id in 30 has no such slot. The disk is now created again until it has one. The assertions are the same |
 | `salvage::stray_drives::a_data_directorys_store_that_is_stalled_…` | To stall the store it failed every read of the drive, the keeper's too. If background reads of one mark came less than 10 s apart for 30 s, the keeper gave up its drive, [as it should](../docs/objects.md). That was a fourth loss, in a cluster of three. Now every read fails but those of the keeper's files. The store is left aside at the same moment and for as long, and the assertions, timing and seed are the same |
+
+## A third reading, of `b54de425..3c280539`
+
+A model that wrote none of these changes read each change to an existing test or harness, and ran none. **No assertion, limit or seed was eased, and no test was deleted.** One script's fault is narrower.
+
+| Test | Verdict |
+|---|---|
+| `salvage::holds::a_clone_whose_snapshot_moved_past_the_leap_…` | As strict. Only the set-up changed, and it now fails if a spared keeper never gets the record. It still needs two runs that reach the assertions, and still checks that the log needs a salvage. The other cases in its file take none of the new steps. |
+| `salvage::returning_blocks`, all of them | As strict. A disk that had such a slot runs as before, and ten without one fail the test. |
+| `salvage::stray_drives::a_data_directorys_store_that_is_stalled_…` | As strict about the store, whose every read still fails. **The fault is narrower:** it no longer covers a keeper that can't read during a salvage. Beside three lost hosts that is a fourth loss, so the old script asked for more than is promised. |
+| The simulator's drive | Unchanged for other tests. `fail_reads` and `mend` clear the new exemption, and a read draws the same chance without it. |
+| `links::commands_reach_a_writer_whose_answers_take_over_half_a_second` | As strict. Its body moved whole into a helper, with the same seeds and delays. The system was fixed ([bug 3910](bugs/3910-distant-writer-seems-silent.md)), and a new test adds 40 runs. |
+| `left_out::of_a_restore` | As strict. It was split in two, with the same steps in the same order. |
+| `halted::every_page_that_a_relay_writes_…`, read again | Stricter, as the second reading says. The pages that keep the migration going are apart from the reads' buffers. Its loop has lost its own time limit, though each wait for reads keeps one. |
+| Format 12's record | It only gained a line. |
+| The worst day's operator | It changes a printed rate, which leaves out nodes that have just restarted. |
+| `addresses`, `gateway_only`, `log_devices` and `next_step` | They only gained tests. |
