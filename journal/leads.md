@@ -81,6 +81,9 @@ None of these was run to a result.
 - Two takeovers took 6.2 s, with a paused gateway and two broken links. They may have had to wait for a keeper.
 - A gateway that reaches only one host among hundreds may take minutes to find it as a relay. That is only reasoned.
 - One `disk undelete` took 499 ms, where its like take 25.
+- `freeze-after-blip` had [waits of 5 s](shared-trouble.md#at-full-size), in its one run at full size. The drive stalled too, and it wasn't traced.
+- In one run of `neighbour` on a drive, the busy disk was 67% faster beside the quiet one than alone. So that run says nothing of what it loses.
+- Of the 19 outside scripts that showed faults of 0.3.0, 13 ran once on `04ec04bb` and showed none. The other six couldn't start, for want of Python's `nbd` module: two on btrfs, two on outages, a changed address, and a key file with a byte order mark.
 
 ## The checks
 

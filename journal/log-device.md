@@ -28,6 +28,9 @@ The longest wait of a write and a read together, in the simulator, over three se
 
 On ext4 over a real failing device, with a debug build on a busy machine, a guest's longest round of eight writes, a flush and a read took 55 to 93 ms, over both engines and both faults.
 
+In one run of the row `dead-log-device` at `04ec04bb`, the node ran on and its guests had no error. Their durable p99 went from 25 to 29 ms, and their longest wait was 259.
+The other hosts' went from 30 to 38. Their longest wait, of 292 ms, misses the goal of 250, as did the 253 before the fault. The VM waited 21 s in all for its host's cores.
+
 ## What went wrong
 
 The first version waited for three good probes, 2 s apart, before it took a device back. `bad_reads_on_every_drive_at_once_lose_nothing` then failed: all three nodes exited 6 s after their drives were mended, when the script had stopped restarting them. A node with no guests has no reason to wait, and now exits at the first good probe. That probe also didn't compare what it read, so a device that returns rubbish would have passed.

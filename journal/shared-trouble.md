@@ -59,9 +59,25 @@ Both outside scripts showed nothing in four runs, all from before this section's
 TCP's back-off draws a blip of 1 s out to 1.7, so the half second ended after the freeze. One run's timeline had waits of 570 ms that began then. `TCP_THIN_LINEAR_TIMEOUTS` changed nothing, in three runs.
 
 So an outage is now forgotten 100 ms after its last sign, with the waits that are still under way. At first that failed both tests of overload, on complaints. It now takes a standstill of 700 ms, and write-back's answers count as progress.
-The simulator's drawn-out blip then costs under 15 ms, where a read took 251. **The real row wasn't run again.**
+The simulator's drawn-out blip then costs under 15 ms, where a read took 251. That short row wasn't run again.
 
 `overload::busy_drives_cost_only_time` is marginal. With forgetting switched off and the rule for stragglers on, it failed on a complaint of three copies, so a change of schedule can flip it. Why write-back goes round a holder there wasn't traced.
+
+## At full size
+
+One run of `freeze-after-blip` at `04ec04bb`, with seed 11, **missed every goal for waits.** It was on the one drive of a 32-core VM, which waited only 1.6 s for its host's cores. No answer was wrong, and none was an error.
+
+| | Before the freeze, with the blip | After it |
+|---|--:|--:|
+| Durable writes: median; p99; longest, ms | 181; 2,035; 4,338 | 3.9; 4,661; 5,140 |
+| Reads: median; p99 | 17; 1,926 | 1.2; 4,489 |
+| Disks that waited over 1 s, % | 100 | 25 |
+| I/Os a second, of 3,300 offered | 2,800 | 3,678 |
+| Another program's longest sync, ms | 767 | 135 |
+
+Three copies were back in 24 s. **It wasn't traced,** and the run's timeline wasn't kept. A median of 181 ms is more than a blip of 1 s in 12 explains, so the drive was probably behind already, and some of the later waits are that backlog's.
+But a quarter of the disks waited over 1 s, and up to 5, while the drive's longest sync was 135 ms. That is like the waits in the first table, so **the mend is unproven on real nodes.**
+Next, run `freeze-after-blip:tmpfs` beside `freeze:tmpfs:10gbit`, and under 0.3.0. The two outside scripts haven't been run on this build.
 
 ## What is left
 

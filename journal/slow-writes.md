@@ -1,7 +1,7 @@
 # Each step of a slow durable write
 
 **The problem.** After [the last work on it](surges.md) the main number was 22 to 29 ms, for a goal of 10, and the plan was to stream large writes and spare them drive operations.
-**The goal is still missed, at 27 to 29 ms.** No step has more than a fifth of the slowest waits, so no one change can halve them. [Logging journals' commits](#logging-a-journals-commits) gave 18 and 20 ms, but isn't in this release.
+**The goal is still missed, at 26 to 30 ms, and 68 in [one run of six](#in-the-other-order).** No step has more than a fifth of the slowest waits, so no one change can halve them. [Logging journals' commits](#logging-a-journals-commits) gave 18 and 20 ms, but isn't in this release.
 
 ## Method
 
@@ -75,6 +75,26 @@ These are plain release builds, in turn on one such VM, with seeds 1 to 3 and th
 - **It is the first thing to take up again.** It took a quarter to a third off the p99 in both of its runs, for 2% more bytes. There was no time for a third, and it was timed too late to be checked under faults on real nodes. The 300 simulated tests that were run with it pass.
   It does nothing over vhost-user, whose relay answers flushes by itself, and would have to mark the write that follows one. Its cost to one disk's large writes wasn't timed.
 - **`bd0ae2c0` was slower than `808a89dd` after the freeze for all three seeds,** and took 2 to 3% more CPU. The ranges nearly meet, and it always ran second. No commit between them was timed by itself.
+
+## In the other order
+
+To see whether that was only the order, `04ec04bb` ran first in three more pairs, on another such VM. Both are plain release builds, measured by the newer, in `six-hosts:devices` at full size. The columns are in the order of the runs, and none was void.
+
+| | New, seed 11 | `808a89dd` | New, 12 | `808a89dd` | New, 13 | `808a89dd` |
+|---|--:|--:|--:|--:|--:|--:|
+| p99 after the freeze, ms | **68.5** | 45.1 | 25.8 | 26.6 | 29.8 | 25,248 |
+| … before it | 52.7 | 21.1 | 28.1 | 22.8 | 28.6 | 4,444 |
+| … not surging, after it | 42.7 | 27.2 | 19.3 | 20.6 | 24.7 | 25,250 |
+| … p99.9 | 115 | 65 | 48 | 37 | 47 | 25,660 |
+| … median | 4.4 | 3.7 | 3.5 | 3.6 | 4.6 | 5,431 |
+| Longest of any kind | 502 | 338 | 209 | 213 | 220 | 25,760 |
+| Three copies, s | 35.8 | 31.2 | 28.7 | 29.3 | 30.4 | 48.2 |
+| CPU for an I/O, µs | 537 | 523 | 517 | 530 | 547 | 619 |
+| The VM's wait for its host's cores, s | 1.2 | 1.8 | 1.1 | 2.8 | 34 | **799** |
+
+- **It isn't settled.** One pair is against the newer build, one is level, and the third says nothing, since the VM was starved. Of the five usable pairs in both orders, the newer was slower in four, so a small loss can't be ruled out. The 2 to 3% of CPU showed in one pair, and was reversed in the other.
+- **The 68 wasn't for want of cores.** It was the VM's first run, straight after the builds, and took 142 s and 1,748 s of the host's CPU, where the next three took about 115 and 1,440. We suspect memory that the VM touched for the first time, but didn't test that. The older build was slow with that seed too, though only after the freeze.
+- Next time, begin with a run that isn't counted, and change the order from pair to pair.
 
 ## Storms
 
