@@ -130,3 +130,18 @@ The test packages were installed already. For three of its last five minutes, an
 | In all | | 1,541 | 47,072 |
 
 The cores were 95% busy, so no order of stages can help further. Twenty minutes takes 10,000 fewer core-seconds, and the seeds are nearly half of all. The two savings above that were left out, no replay and link-time optimisation, would by arithmetic give about 8,000.
+
+### With groups, schedules and gateway-only nodes
+
+One run of 3c280539 passed in **1,545 s and 46,392 core-seconds, with its dependencies already built.** So it still misses the 20 minutes, and a fresh clone takes longer. For five of its last minutes, eighteen small clusters ran beside it, six at a time.
+
+| Stage | Took, s | CPU, s |
+|---|--:|--:|
+| The tests' build | 265 | 2,711 |
+| `simulator`: its build, and 6,816 seeds | 1,545 | 22,898 |
+| `scripted`: 1,445 tests, and those with threads | 999 | 7,060 |
+| `workspace`: 1,740 tests | 579 | 5,396 |
+| `audit`: 45 trials | 199 | 3,959 |
+| `devices`, `fuzz` and `lint` | 170 | 687 |
+
+Two earlier runs, beside builds at loads of 200 to 380, were stopped. In the first, two tests with a cluster inside a guest timed out. In the second, [the audit's repairs fell behind](bugs/3700-repair-falls-behind-among-slow-hosts.md).

@@ -77,7 +77,7 @@ One run of `freeze-after-blip` at `04ec04bb`, with seed 11, **missed every goal 
 
 Three copies were back in 24 s. **It wasn't traced,** and the run's timeline wasn't kept. A median of 181 ms is more than a blip of 1 s in 12 explains, so the drive was probably behind already, and some of the later waits are that backlog's.
 But a quarter of the disks waited over 1 s, and up to 5, while the drive's longest sync was 135 ms. That is like the waits in the first table, so **the mend is unproven on real nodes.**
-Next, run `freeze-after-blip:tmpfs` beside `freeze:tmpfs:10gbit`, and under 0.3.0. The two outside scripts haven't been run on this build.
+Next, run `freeze-after-blip:tmpfs` beside `freeze:tmpfs:10gbit`, and under 0.3.0. At 3c280539 the two outside scripts showed nothing in three runs each, on a busy machine.
 
 ## What is left
 
