@@ -100,8 +100,8 @@ Between two reports of `ok`, a trial empties, damages or rolls back at most two 
 in place, and starts two others more than 30 s late; and `shuffle` loses two while up to three more are cut off. In `casualties` one or two hosts never return from a
 power cut. In `failed-starts` two nodes fail to start 80 times, and every disk must then be served with a third dead.
 
-Two scenarios aim at data that is away from its usual nodes. `moving` watches `disk locate` as a log starts to [follow its gateway](../docs/log.md#where-a-log-lives), and then kills the gateway, or every node,
-and empties or rolls back two of the keepers. `stand-ins` freezes a holder, so that writes are [staged on a stand-in](../docs/objects.md#staged-writes), and then destroys the other two and kills the gateways.
+Two scenarios aim at data that is away from its usual nodes. `moving` watches `disk locate` as a log starts to [follow its gateway](../docs/internals/log.md#where-a-log-lives), and then kills the gateway, or every node,
+and empties or rolls back two of the keepers. `stand-ins` freezes a holder, so that writes are [staged on a stand-in](../docs/internals/objects.md#staged-writes), and then destroys the other two and kills the gateways.
 
 Guests that aren't VMs ask for a new URL for each visit to a gateway. Between visits they try their old URLs again, and the disk's bare name.
 
@@ -152,5 +152,5 @@ relayed calls included. Polling has no counter.
 | `slow-syncs` | One keeper's syncs take over a second, and with two others dead every disk must still open. |
 | `failing-syncs` | Syncs fail on two nodes, and then every node's power is cut. |
 
-The last three put each folder on a [`kelpie-powerfs`](../docs/promises.md#power-cuts-on-one-machine). In all of them, when health is `ok` after a step, `kelpie check` runs beside the guests, and must find three good copies of everything.
+The last three put each folder on a [`kelpie-powerfs`](../docs/internals/audit.md#power-cuts-on-one-machine). In all of them, when health is `ok` after a step, `kelpie check` runs beside the guests, and must find three good copies of everything.
 A holder may fall behind meanwhile, so an object that is short of a copy fails the trial only if it still is when health is next `ok`.

@@ -1,6 +1,6 @@
 # Balance, full drives, and filling a host
 
-[`docs/objects.md`](../docs/objects.md#balance) has the rules. The figures from real processes are single runs of `scripts/balance`, on tmpfs, on a machine whose 32 cores had a load of 30 to 65.
+[`docs/objects.md`](../docs/internals/objects.md#balance) has the rules. The figures from real processes are single runs of `scripts/balance`, on tmpfs, on a machine whose 32 cores had a load of 30 to 65.
 Its counts can be trusted, and its times can't. "Before" is f92bc5e, and "after" is f533dbb or a draft of it.
 
 ## Weights are fitted before any data moves

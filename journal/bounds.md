@@ -2,7 +2,7 @@
 
 **The problem.** Outside testing broke the cluster three ways with ordinary use. Among 600 nodes, one that was being filled collected abandoned `Fetch` calls until its
 control lane was full. With 1,000 snapshots, a `Free` passed 16 MiB and met an assertion. And 768 trims that were charged 0.3 MB cost 157 MiB. The simulator had found none of it:
-its network had no limit on running requests, and its disks had four snapshots. [docs/bounds.md](../docs/bounds.md) has the rules that came of this.
+its network had no limit on running requests, and its disks had four snapshots. [docs/bounds.md](../docs/internals/bounds.md) has the rules that came of this.
 
 ## Cancelling, and why that isn't enough
 

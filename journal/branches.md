@@ -10,7 +10,7 @@ And the leap needed a checkpoint first, so a full cluster refused trims ([bug 75
 
 ## The rule
 
-Every takeover that can't show that nothing was lost starts a random branch, at the last checkpoint. [The manual](../docs/objects.md#branches) has the details.
+Every takeover that can't show that nothing was lost starts a random branch, at the last checkpoint. [The manual](../docs/internals/objects.md#branches) has the details.
 
 | Option | Outcome |
 |---|---|

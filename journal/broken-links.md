@@ -4,7 +4,7 @@
 10 keeper seats and some 250 partitions waited until the machine was destroyed. Three callers had each grown their own way of
 trying a relay. Recovery, moves, `status` and `check` had none.
 
-**Chosen:** one mechanism in `peers/src/detours.rs`, below every caller ([the rules](../docs/epochs.md#broken-links)). A healthy call
+**Chosen:** one mechanism in `peers/src/detours.rs`, below every caller ([the rules](../docs/internals/epochs.md#broken-links)). A healthy call
 pays a look in an empty map. The three special cases went. One that came later stays: asking a
 resting gateway to reclaim its disk can't wait for a search, since silence loses it the disk.
 

@@ -39,7 +39,7 @@ orders the two. Nor is it promised that a name outlives three of its keepers, an
 It now waits until a spared keeper has the name, and keeps all its assertions. It passed 80 runs of 80, eight or twelve at once on three cores.
 
 **What was a bug is that nothing said so afterwards.** The disk's log and objects were intact, but could never be read, deleted or freed. Health was `ok` and `check` found nothing lost,
-since both start from the catalog's list, though the runbook says that every disk is looked over. The surveyor now [lists such disks again](../docs/objects.md#objects-with-no-copy), as `recovered-ID-N`.
+since both start from the catalog's list, though the runbook says that every disk is looked over. The surveyor now [lists such disks again](../docs/internals/objects.md#objects-with-no-copy), as `recovered-ID-N`.
 `a_disk_whose_name_went_with_the_end_of_the_catalogs_log_is_listed_under_another` loses a name on purpose, and without this finds health `ok` and no disks.
 A variant of the test, which makes several disks just before the loss, showed the opposite symptom at 880297f, in 24 runs of 128: no keeper adopts a nameless disk's log, so if that needed a writer,
 health stayed `degraded` for the 180 s that the test waits. With this fix, and the 2 s put back so that names are lost, it passed 96 runs of 96, of which 10 ended with a `recovered-` disk.

@@ -204,7 +204,7 @@ The author of these changes wrote these rows.
 |---|---|
 | `salvage::holds::a_clone_whose_snapshot_moved_past_the_leap_…` | It gave the snapshot's record 20 ms to reach the spared keepers. Where its own cuts lay between the writer and the catalog, the command's ticket took 520 ms, so the record went only to the three that it then destroyed. It now freezes two keepers' drives where it cut their links, and switches keepers once both spared ones have the record in their files. The assertions and seeds are the same. Getting the ticket before the cuts was tried first, and lost the snapshot in 3 seeds of 10, and the write before it too. That ended once the ticket came after the freeze, or 16 s before it. So it probably put a record on only the three, and a salvage stops at a hole |
 | `salvage::returning_blocks`, all of them | Their search for a slot on just the three lost hosts ran off the end of the disk. A disk has 32 stripes, so one id in 30 has no such slot. The disk is now created again until it has one. The assertions are the same |
-| `salvage::stray_drives::a_data_directorys_store_that_is_stalled_…` | To stall the store it failed every read of the drive, the keeper's too. If background reads of one mark came less than 10 s apart for 30 s, the keeper gave up its drive, [as it should](../docs/objects.md). That was a fourth loss, in a cluster of three. Now every read fails but those of the keeper's files. The store is left aside at the same moment and for as long, and the assertions, timing and seed are the same |
+| `salvage::stray_drives::a_data_directorys_store_that_is_stalled_…` | To stall the store it failed every read of the drive, the keeper's too. If background reads of one mark came less than 10 s apart for 30 s, the keeper gave up its drive, [as it should](../docs/internals/objects.md). That was a fourth loss, in a cluster of three. Now every read fails but those of the keeper's files. The store is left aside at the same moment and for as long, and the assertions, timing and seed are the same |
 
 ## A third reading, of `b54de425..3c280539`
 

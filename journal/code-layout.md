@@ -11,4 +11,4 @@ The gateway's `Session` had 29 fields, which any of its files could change.
 
 The move touched 1,246 files, so it was one step with no other change. Seeds 0 to 1999 gave [the same traces](quicker-ci.md) before and after. No other layout was tried, and none of this was meant to gain speed.
 
-**What is left.** `Session`'s state has since been given [one owner](disk-state.md). The log keeps words of its own, such as roster, seat and mark, and [its page](../docs/log.md#terms) gives Raft's beside them.
+**What is left.** `Session`'s state has since been given [one owner](disk-state.md). The log keeps words of its own, such as roster, seat and mark, and [its page](../docs/internals/log.md#terms) gives Raft's beside them.

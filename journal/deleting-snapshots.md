@@ -3,7 +3,7 @@
 **Problem.** A Retain had to carry the pins of every inode, so a deletion read every snapshot's version of each page, and sent a mask for each snapshot with each object.
 Deleting one of 100 snapshots of 12.5 GiB, taken 500 writes apart, sent 23 MB.
 
-**Choice.** A Retain judges only a range of the log (6f76830), and each inode knows its place in the tree of snapshots (95c4918). [docs/objects.md](../docs/objects.md#deleting-a-snapshot) has the rule.
+**Choice.** A Retain judges only a range of the log (6f76830), and each inode knows its place in the tree of snapshots (95c4918). [docs/objects.md](../docs/internals/objects.md#deleting-a-snapshot) has the rule.
 It is the idea of ZFS's birth times. The same deletion sent 1.4 and 4.3 MB in two runs, with audits' traffic making either uncertain by a megabyte or more. The exact counts are in
 `crates/disk/inode/tests/inode/costs.rs`: on 16 TiB with 10,000 snapshots, deleting one that differs by a block reads six pages and directories, and sends five proofs with one pin between them.
 

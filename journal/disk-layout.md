@@ -6,7 +6,7 @@
 - Each checkpoint calls every holder that it touches, so an I/O's merges grew from 0.03 among 6 nodes to 0.27 among 200.
 - A host had 1,300 partitions of 16 GB, so one heir of a lost host got four times the mean.
 
-[`docs/objects.md`](../docs/objects.md#where-a-disks-objects-are) has the rules. The first two tables are computed with the placement and the balancer that ship:
+[`docs/objects.md`](../docs/internals/objects.md#where-a-disks-objects-are) has the rules. The first two tables are computed with the placement and the balancer that ship:
 
     cargo run --release -p kelpie-epoch --example disk_layout
 

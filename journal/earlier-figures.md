@@ -7,11 +7,11 @@ Only runs that took turns on one machine can be compared.
 
 ## Six hosts, and one freezes
 
-[Each host](../docs/bench.md#the-main-number) has five cores of one 32-core AMD EPYC VM, a capped link, and 67 guests on tmpfs. "Now" is `0e4256c8`. Waits are in ms, and misses are in bold. The three figures are seeds 1 to 3.
+[Each host](../docs/internals/bench.md#the-main-number) has five cores of one 32-core AMD EPYC VM, a capped link, and 67 guests on tmpfs. "Now" is `0e4256c8`. Waits are in ms, and misses are in bold. The three figures are seeds 1 to 3.
 
     scripts/compare --systems kelpie,baseline,limit --rows six-hosts:tmpfs --repeats 3
 
-| 10 Gbit/s, NBD | Now | `fa0616ac` | [Limit](../docs/bench.md#limits) | Goal |
+| 10 Gbit/s, NBD | Now | `fa0616ac` | [Limit](../docs/internals/bench.md#limits) | Goal |
 |---|--:|--:|--:|--:|
 | After the freeze: p99 | **112, 124, 90** | 122, 90, 116 | 2.3, 1.1, 1.7 | 10 |
 | … p99.9 | **180, 213, 292** | 218, 218, 250 | 4.3, 3.8, 5.3 | 25 |

@@ -247,7 +247,7 @@ answer. The pacing of 8993a57 was hardly better than none, because it took these
 ### The same load on 10, 33 and 100 machines
 
 The same 100 machines ran as ten clusters, then one, then three, on d43331b+. Each has 2 cores, one node, a 64 MiB cache and 67 full
-disks of 4 MiB. Runs last 15 s. None had an error or a wrong answer. An [open load](../docs/bench.md#the-made-up-loads) is `--rate`, and the closed one `--depth 2`.
+disks of 4 MiB. Runs last 15 s. None had an error or a wrong answer. An [open load](../docs/internals/bench.md#the-made-up-loads) is `--rate`, and the closed one `--depth 2`.
 
 | Load on each host | Machines | I/Os a second, each | Per CPU-second of the nodes | Durable write, ms: p50 | p99 | p99.9 | longest |
 |---|---|---|---|---|---|---|---|
@@ -318,7 +318,7 @@ Times to health include the 15 s of `--repair-after`. Each loss had only about 8
 **Compared with commit 85886b3,** on 199 machines of 2 or 4 cores. At 175,000 that run had a *better* p99, of 70 to 189 ms, and its nodes used
 118 cores against 135 to 143 here. The machines differ, so we don't know whether the code is to blame. Single gateways on several machines
 then stalled for 5 to 10 s with no fault; here no disk outside the starved machine waited over 1.1 s. Its audit failed, because a few links stayed
-cut and blocked repair. No cut lasted this time, so [going round one](../docs/epochs.md#broken-links) was hardly tried, and nearly always to or from the starved
+cut and blocked repair. No cut lasted this time, so [going round one](../docs/internals/epochs.md#broken-links) was hardly tried, and nearly always to or from the starved
 machine. Six nodes to a 2-core machine collapsed then, under 50 I/Os a second each, and that wasn't tried again.
 
 ### Extrapolations

@@ -8,7 +8,7 @@ All had one cause. The restore had to be noticed, and a snapshot of a volume has
 
 ## The choice
 
-Treat every power cut as a possible restore. Voters that can't prove their memory start an era with a random id, and everything that is sent or stored says which era and epoch it is of. [The manual](../docs/epochs.md#eras) has the rules.
+Treat every power cut as a possible restore. Voters that can't prove their memory start an era with a random id, and everything that is sent or stored says which era and epoch it is of. [The manual](../docs/internals/epochs.md#eras) has the rules.
 
 | Option | Verdict |
 |---|---|

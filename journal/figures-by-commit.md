@@ -8,7 +8,7 @@
 
     scripts/compare --kelpie OLD_OR_NEW --bench NEW --systems kelpie --seed N --rows ROWS
 
-- A cell has every run, for seeds 1 to 3. Waits are in ms, and misses are in bold. [Limits](../docs/bench.md#limits) come from `--systems limit`.
+- A cell has every run, for seeds 1 to 3. Waits are in ms, and misses are in bold. [Limits](../docs/internals/bench.md#limits) come from `--systems limit`.
 - 60 GiB of tmpfs was written and deleted first, since a fresh VM is slow to touch its memory.
 - The VM's host has other tenants, and tails follow how long the VM's cores waited for the host's. That wait is summed over the cores and over a whole turn of about five minutes. **Figures from starved turns are in brackets,** and ratios leave them out.
 
@@ -18,7 +18,7 @@
 
 ## Six hosts, and one freezes
 
-[Each host](../docs/bench.md#the-main-number) has five cores, a capped link, and 67 guests on tmpfs. The load runs for 30 s before the freeze and 30 s after, with repair running.
+[Each host](../docs/internals/bench.md#the-main-number) has five cores, a capped link, and 67 guests on tmpfs. The load runs for 30 s before the freeze and 30 s after, with repair running.
 
 | `six-hosts:tmpfs`: 10 Gbit/s, NBD | Now | `fa0616ac` | Limit | Goal |
 |---|--:|--:|--:|--:|
@@ -89,7 +89,7 @@ One gateway has recorded guests, on the drive, while another host freezes. These
 | Kelpie over vhost-user | **554** | 29 | 40 | 1,152 | 22 | 1,367 |
 | Kelpie, `writeback`, [before each write was confirmed](bugs/33-replaced-gateway-answers-writes.md#cost) | 25 | 44 | 71 | 94 | 19 | 1,523 |
 | Kelpie at full size, fresh | 31 | 34 | 44 | 96 | 22 | 1,420 |
-| The same [aged, and beyond its caches](../docs/bench.md#the-comparison) | 35 | **103** | **235** | 417 | 44 | 1,344 |
+| The same [aged, and beyond its caches](../docs/internals/bench.md#the-comparison) | 35 | **103** | **235** | 417 | 44 | 1,344 |
 
 - **I/Os per CPU-second** are to be six times Ceph's, and are **2.8 times**. The threads and the safer rules have both cost some.
 - **Aged** is to be within 1.5 times fresh. It is that before the fault, and **three times fresh after it**. We didn't find out why.
@@ -137,7 +137,7 @@ Space grew steadily from 5.8 to 11.2 GiB as the disks got their snapshots; a sna
 
 ### What the safer rules cost
 
-A read or a flush now waits for [a round to three keepers](../docs/log.md#reads), where it used to trust a lease. Here is `f926cf4` against `9293a0e`, in turn, three times each, on one
+A read or a flush now waits for [a round to three keepers](../docs/internals/log.md#reads), where it used to trust a lease. Here is `f926cf4` against `9293a0e`, in turn, three times each, on one
 quiet 32-core AMD EPYC VM, with six nodes from `kelpie up` and the same `kelpie bench` for both. Figures are medians, with the range in brackets.
 
 | | `f926cf4` | `9293a0e` |

@@ -22,7 +22,7 @@ So no rule can choose rightly in both. But waiting is wrong in neither.
 | Have logs wait for an era, so that every drill has one | One missing voter would stop every disk. |
 | Have a stranded log's keepers begin a branch | Only thought through. It needs half a takeover with no writer, and a mistaken one could never be undone. |
 | A flag that says "stranded", which only a salvage clears | Only thought through. It stops a folder that was only unmounted too, and the salvage would take the undone writes up. |
-| **Note how far the stranded log went, call any second history a fork, and have the operator name a side** | Built. [The manual](../docs/log.md#forks) has the rules. |
+| **Note how far the stranded log went, call any second history a fork, and have the operator name a side** | Built. [The manual](../docs/internals/log.md#forks) has the rules. |
 
 The operator names nodes, and not "newer" or "older", since one stray may be ahead in some logs and behind in others.
 

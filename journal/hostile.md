@@ -15,7 +15,7 @@
 | 108 | lingering sockets: with bytes, out of band, among notices, and from refused clients | both |
 | | 600 TLS greetings at a time; forged heartbeats | the peer port |
 
-The node is then killed, and another takes every log over while it serves the neighbour. The test fails if the neighbour or the operator gets an error, if a node ends, or if one passes its [bound](../docs/bounds.md#memory), which is 528 MiB there.
+The node is then killed, and another takes every log over while it serves the neighbour. The test fails if the neighbour or the operator gets an error, if a node ends, or if one passes its [bound](../docs/internals/bounds.md#memory), which is 528 MiB there.
 An attacker's own request may fail only after 25 s. With bug 108's fix undone, the node's thread sticks in a close, and the test fails after 185 s. It then doesn't wait for the attacks, each of which would go on to further waits of its own.
 Bug 41 needs the node to be away, and has [its own test](bugs/41-dashboard-secret.md#tests). Bugs [175](bugs/175-qemu-fills-holes.md) and [178](bugs/178-slow-hole-freezes-node.md) are open, and are left out.
 
@@ -33,7 +33,7 @@ Five minutes, with a debug build, on 32 cores that had a load average of about 8
 | The attacked node's peak; the others' | 178; 92 to 99 MiB |
 | Its threads; descriptors, at the most that were seen | 31; 795 |
 
-In another run the attacker's own discards, 200 TiB at once, waited 25 s and failed. That is [allowed](../docs/bounds.md#overload), and the test now allows it, but no sooner. But the node's log blamed "too few nodes", though all were up ([bug 305](bugs/305-timeout-blames-nodes.md)).
+In another run the attacker's own discards, 200 TiB at once, waited 25 s and failed. That is [allowed](../docs/internals/bounds.md#overload), and the test now allows it, but no sooner. But the node's log blamed "too few nodes", though all were up ([bug 305](bugs/305-timeout-blames-nodes.md)).
 
 ## By hand
 

@@ -1,6 +1,6 @@
 # The inner bounds, at 6fad4a4a
 
-An inventory of the queues and messages that a user never meets. [The manual](../docs/bounds.md) has the others, and [another entry](bounds.md) the reasons.
+An inventory of the queues and messages that a user never meets. [The manual](../docs/internals/bounds.md) has the others, and [another entry](bounds.md) the reasons.
 
 ## Memory
 
@@ -29,7 +29,7 @@ Where a bound is shared, everybody may have one request beyond it, so that nobod
 | Trims beyond that while the cluster is full | 16 MiB of charges a disk | wait |
 | Clean blocks and inode pages | the other half, and 4 MiB of pages at least | dropped |
 | A log record of data; a staged object | 256 KiB; 1 MiB | cut |
-| Staged writes on their way from one node | 2 to 32 MiB, and as much again of quiet disks' | wait, [by turns](../docs/objects.md#turns) |
+| Staged writes on their way from one node | 2 to 32 MiB, and as much again of quiet disks' | wait, [by turns](../docs/internals/objects.md#turns) |
 | A disk's records sent and not committed | 8 MiB | wait |
 | NBD requests and replies in memory | 64 MiB, and [8 to 64 KiB](bugs/1884-many-guests-outgrow-memory.md) for each connection. Of what the others leave, a connection has an eighth, and all those of one URL a quarter | the socket isn't read, until the connection has been stuck, [slow](deep-queues.md#a-queue-that-crawls), or full of reads or short requests for a second |
 | A stuck or slow NBD connection's further requests, in a file without a name in `--data` | an eighth of what the others leave of 4 GiB, so 512 MiB at most, while the drive has 2 GiB free; 256 KiB of memory | the socket isn't read, and [outages add up](bugs/77-outages-add-up.md) until the end of that queue has been served |
@@ -44,7 +44,7 @@ that may have to be copied, and a record that stores the inode for the pages tha
 
 ## Calls
 
-A dedicated connection belongs to the thread that uses it, and the shared ones to one or two workers. A saturated thread offloads long sends and copies to a pool, which has a thread for every two cores, up to eight, for each [class](../docs/runbook.md#priority-on-the-network). Heartbeats have a thread and a socket to themselves.
+A dedicated connection belongs to the thread that uses it, and the shared ones to one or two workers. A saturated thread offloads long sends and copies to a pool, which has a thread for every two cores, up to eight, for each [class](../docs/installing.md#priority-on-the-network). Heartbeats have a thread and a socket to themselves.
 A node has one lasting connection to each peer, which all lanes share. So that a small message waits for little bulk there, lanes take
 turns in segments of at most 66 KiB, the kernel holds 32 KiB unsent, and each lane has its own flow control. A lane that sends
 one call in 21 to the same peer gets a dedicated connection too, as a gateway's appends to its keepers do, and every busy lane in a small cluster.
@@ -76,7 +76,7 @@ would go on sending heartbeats, and answer no question about its disks. So every
 | Replies of 32 KiB or more to reads, until they are sent | 32 MiB; a caller has a quarter of what the others leave, and one reply at least | that caller's reads wait |
 | Long requests partly received, on a lane | 8 MiB, and one request | wait; one that stalls is cut off |
 | Unfinished handshakes | 512, or an eighth of the limit on open files | the busiest host's oldest is dropped. A caller has 5 s to begin one, and 60 s to end it |
-| Searches of the whole cluster; for a way round a link | 4; 16 at once, or 2 in [congestion](../docs/bounds.md#short-of-cpu) | skipped; wait |
+| Searches of the whole cluster; for a way round a link | 4; 16 at once, or 2 in [congestion](../docs/internals/bounds.md#short-of-cpu) | skipped; wait |
 
 | Message | Its size is bounded by |
 |---|---|
@@ -96,7 +96,7 @@ would go on sending heartbeats, and answer no question about its disks. So every
 |---|---|---|
 | Appends waiting to share a message to one keeper | 30 KiB of small ones and 512 KiB of large; 1 ms | sent |
 | Logs that are moving to their gateway's keepers | 2 a node, for 10 s each | the others wait |
-| A keeper's pointers to logs elsewhere | one for each disk that it is a home of, or has lately kept | one is looked at every 5 s, and [dropped if needless](../docs/log.md#where-a-log-lives) |
+| A keeper's pointers to logs elsewhere | one for each disk that it is a home of, or has lately kept | one is looked at every 5 s, and [dropped if needless](../docs/internals/log.md#where-a-log-lives) |
 | One log's large appends in a keeper's queue, while other logs have small ones. All copies of committed records count as one log's | 1.25 MiB | they wait, for 250 ms at most |
 | Records that a node's takeovers are fetching | 32 batches, 16 for one log | they wait |
 | A keeper's queue for its drive | 64 MiB, and 1 MiB for small records | refused, and the writer tries other keepers |
@@ -105,7 +105,7 @@ would go on sending heartbeats, and answer no question about its disks. So every
 | A store's queued changes | the lanes that bring them, and the 24 fetches | callers wait |
 | A node's [drives](../docs/drives.md) | 64 | refused |
 | Copies being moved between them; objects that wait to be united | 4, by 512 KiB; 65,536 | wait; left to the next pass |
-| The [stores](../docs/store.md)' cached leaves, edits, extents and spare pages | 64 MiB for a node, and 200 MB for each TB that it holds | leaves are dropped, edits flushed, fewer extents listed, holes punched |
+| The [stores](../docs/internals/store.md)' cached leaves, edits, extents and spare pages | 64 MiB for a node, and 200 MB for each TB that it holds | leaves are dropped, edits flushed, fewer extents listed, holes punched |
 | Fetches that a node runs; asks for; asks of one node | 8, 8 more while it fills quickly, and 8 for guests; 24 in each of three passes; 8 in each | wait |
 | Copies listed for recovery at a time; doubted partitions | 4,096; one entry for each of 262,144 | cut |
 | Block masks worked out at a time, to free snapshots (`pins`) | 131,072 | cut |
@@ -113,7 +113,7 @@ would go on sending heartbeats, and answer no question about its disks. So every
 | Hints about where logs are; past epochs | 4,096 of each kind; 32 | dropped |
 | What a node checks at once | 4 regions of 256 GiB, each with calls to 64 holders | dealt out to other nodes, or waits |
 | Shared copies that a holder remembers having read for a check | 262,144, for 10 minutes after its last call | read again |
-| Takeovers of disks' logs | 256 at once, or 4 in [congestion](../docs/bounds.md#short-of-cpu) | wait, in order |
+| Takeovers of disks' logs | 256 at once, or 4 in [congestion](../docs/internals/bounds.md#short-of-cpu) | wait, in order |
 | Adoptions; catalog chores; disks surveyed | 32, or 1 in congestion; 16; 256 at once | wait |
 | Nodes that a pass of recovery compares with | 8 at once, besides those that are overdue | wait |
 

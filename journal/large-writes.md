@@ -9,7 +9,7 @@ writes stopped at 240 MiB/s with the drive flat out and the cores mostly idle.
 
 1. *Everything through the log.* This is the commit tagged `baseline` (a3c1076), and still the path of every write below the thresholds.
 2. *Stage, then promote* (ed2a1bb). The write goes to its holders as an object of its own, the log gets a pointer, and write-back
-   moves the pages by reference. [docs/objects.md](../docs/objects.md) has the rules.
+   moves the pages by reference. [docs/objects.md](../docs/internals/objects.md) has the rules.
 3. *Keep the staged object for good, as a layer in the inode.* Only thought about. It needs no change to the store, but a disk filled
    in 1 MiB writes would have four times the objects.
 

@@ -2,7 +2,7 @@
 
 After a reboot a keeper couldn't tell three things apart: space that was never written, a frame that the power cut tore, and a frame that was acknowledged and then destroyed.
 Each guess had its bug: [1603](bugs/1603-resume-misses-an-erased-commit.md) lost a write, and [1422](bugs/1422-a-torn-frame-stops-a-resume.md) and [1713](bugs/1713-cut-leaves-unreadable-sectors.md) stopped disks.
-[The manual](../docs/log.md#a-keepers-last-write) has today's rule. From format 12 on, [stamps](ring.md) do the pattern's job.
+[The manual](../docs/internals/log.md#a-keepers-last-write) has today's rule. From format 12 on, [stamps](ring.md) do the pattern's job.
 
 ## Two ways
 

@@ -4,7 +4,7 @@
 which doubled the bytes during a fault. Write-back waited 250 ms to 3 s in each checkpoint. And 67 disks that each wait until they hold 40% of "twice what is free" leave
 little free: by our arithmetic about 10 MiB of 128, for surges of 35.
 
-**Chosen:** the rules in [docs/objects.md](../docs/objects.md#late-holders). The model came first, and showed that a successor must ask the stand-ins.
+**Chosen:** the rules in [docs/objects.md](../docs/internals/objects.md#late-holders). The model came first, and showed that a successor must ask the stand-ins.
 
 All figures are single runs of six nodes on tmpfs, with phases of 12 or 15 s, on 32 cores with a load average of 50 to 120. The nodes ran at real-time priority, or they
 measured only the scheduler. Cores were still about half as fast as when quiet, and the same build's p99 varies twofold. "Before" is 7717497 without its fairness throttle.

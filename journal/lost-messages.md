@@ -7,7 +7,7 @@ That was wrong: among 600 hosts some link is always bad. With loss left on, 44 o
 - One broken connection made `check` report a missing copy. On real processes, with 1% of packets answered by a reset, `check` failed in the same way.
 - `status` needs a report from every node, and asked each once.
 
-**Chosen** ([the rules](../docs/epochs.md#lost-messages)). A quick call is sent up to four times. A late long call is asked after, on its own lane, and sent again
+**Chosen** ([the rules](../docs/internals/epochs.md#lost-messages)). A quick call is sent up to four times. A late long call is asked after, on its own lane, and sent again
 only if the node isn't working on it. After that, none of 900 seeds failed at 1%, and none of 400 at 0.1%. Steady loss then stopped being an excuse for
 any error in the swarm, except that a client with 2 s of patience may give up on a message that is held for 5.
 
@@ -31,7 +31,7 @@ write-back was waiting on a broken link while pings took the relay; such a call 
 On three hosts with a lasting cut and 1% loss, which is the worst mix that we found, 13 of 500 seeds failed before the table's last three fixes, and none of 1,000 after.
 
 **A wrong answer.** With rollbacks allowed on three hosts, one seed in 700 with a lasting cut let an ended export in to a deleted disk. The two keepers that had destroyed
-its log counted as having lost it, and a rolled-back third supplied an old copy. Such a takeover [now asks the catalog](../docs/log.md#a-log-that-was-destroyed). The log's model destroys no logs, so it couldn't see this.
+its log counted as having lost it, and a rolled-back third supplied an old copy. Such a takeover [now asks the catalog](../docs/internals/log.md#a-log-that-was-destroyed). The log's model destroys no logs, so it couldn't see this.
 
 **The operator.** The swarm now takes two losses at any size, counts no silence as a loss, never mends its cut, and never runs `accept-loss`. It runs
 `member remove` only if its own record of faults shows that a set may have a member that is gone for good and fewer than three above doubt

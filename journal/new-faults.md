@@ -5,7 +5,7 @@ The scenarios were written by somebody who had read the list of bugs, so they sh
 
 ## The audit
 
-The new [scenarios](../docs/promises.md#scenarios-that-are-run-by-name) were run against the binary of `6fbfada` itself, with `--duration 10 --rate 400`, on a machine with two to seven times as much work as cores.
+The new [scenarios](../docs/internals/audit.md#scenarios-that-are-run-by-name) were run against the binary of `6fbfada` itself, with `--duration 10 --rate 400`, on a machine with two to seven times as much work as cores.
 
 | Scenario | Trials that showed a bug | What it saw | Bug |
 |---|--:|---|---|
@@ -63,7 +63,7 @@ With holders made to ignore store versions, which undoes a rule of [bug 6](bugs/
 
 ## Power cuts on one machine
 
-[`scripts/power-cuts`](../docs/promises.md#power-cuts-on-one-machine) passed all five trials on `9bc4f76`, with 59 cuts, and again a few commits later, with 92. A debug build of `9bc4f76` with the sabotage switches gave:
+[`scripts/power-cuts`](../docs/internals/audit.md#power-cuts-on-one-machine) passed all five trials on `9bc4f76`, with 59 cuts, and again a few commits later, with 92. A debug build of `9bc4f76` with the sabotage switches gave:
 
 | `KELPIE_SABOTAGE` | Trial | Verdict |
 |---|---|---|

@@ -11,7 +11,7 @@ every 1,000 I/Os, and the lane of large appends was always full. Made-up loads a
 A keeper lets in 1.25 MiB of bulk at a time while small appends come, and a busy event loop made that a trickle. The queue outgrew the 3 s timeout, so each append was given up
 near its head, sent again, and hedged to all five keepers. The simulator showed the same with slow links or slow drives alone.
 
-**Chosen:** the rules in [docs/bounds.md](../docs/bounds.md#overload).
+**Chosen:** the rules in [docs/bounds.md](../docs/internals/bounds.md#overload).
 
 | Six recorded hosts | I/Os a second | Errors | Hedged appends, of 1,000 I/Os | Statuses not `ok` |
 |---|--:|--:|--:|--:|
@@ -69,7 +69,7 @@ in use, while the 4 KiB writes took mimalloc from about 25 MiB live to 185. Memo
 The six hosts then peaked at 457 and the harsher load at 496, with the changes below too. Its 4 KiB writes ran at 33,100 a second, against 32,400.
 
 Adding the bounds up showed that the stated figure had never followed from them. The lanes alone allowed over 700 MiB, each vhost-user guest had 8 MiB of its own, and nothing but their number limited a holder's replies.
-Those are now bounded for the whole node. The sum is [512 MiB](../docs/bounds.md#memory), and the runbook says so, though no run came near it. Three of its lines are allowances, and not enforced.
+Those are now bounded for the whole node. The sum is [512 MiB](../docs/internals/bounds.md#memory), and the runbook says so, though no run came near it. Three of its lines are allowances, and not enforced.
 
 That load's 1 MiB writes failed both before and after. 240 disks kept 7.5 GiB outstanding on a cluster that wrote 220 MiB/s, so requests had waited 25 s, and may then fail.
 

@@ -1,6 +1,6 @@
 # The protocols' rarer cases, at 6fad4a4a
 
-The manual explains [the log](../docs/log.md), [objects](../docs/objects.md) and [epochs](../docs/epochs.md) by their usual cases, and defines the terms.
+The manual explains [the log](../docs/internals/log.md), [objects](../docs/internals/objects.md) and [epochs](../docs/internals/epochs.md) by their usual cases, and defines the terms.
 These are the further conditions that models and bugs have shown to be needed, with their reasons. Read the section before you change its rule.
 
 ## The log
@@ -9,7 +9,7 @@ These are the further conditions that models and bugs have shown to be needed, w
 
 Say that a log has moved on from its keepers n7, n8, n9, n10 and n11, after n7's death.
 That leaves pointers on n8 to n11, and they can't simply be dropped. If n8 and n9 dropped theirs, n10 were rolled back, and n7 and n11 had missed the move,
-the old set would look like one with two losses, and only asking [every member](../docs/log.md#an-old-roster) would show otherwise. So a node drops a pointer only if:
+the old set would look like one with two losses, and only asking [every member](../docs/internals/log.md#an-old-roster) would show otherwise. So a node drops a pointer only if:
 
 - it isn't a home, and three homes have stored that roster or a later one;
 - every node of every roster that it ever stored has been removed, or says that it has no seat or knows that roster;
@@ -23,33 +23,33 @@ it if it is not that seat or has promised a higher generation; otherwise it rais
 and answers. A seat gets no record until it has acknowledged some brief of this generation, not necessarily the
 latest. With a mark, a keeper also drops later records of an older author, which can never join the log.
 
-1. **Probe** for the highest promise and roster, and [ask the writer](../docs/log.md#who-may-take-a-log) that the keepers name. Both this and the fence go to the
+1. **Probe** for the highest promise and roster, and [ask the writer](../docs/internals/log.md#who-may-take-a-log) that the keepers name. Both this and the fence go to the
    log's present homes as well as to the seats of every newer roster that turns up.
 2. **Fence** with a higher generation. A keeper that has the log and has promised nothing higher
-   promises durably, and answers with its seat, roster, mark and list of records. Every answer on the log's [branch](../docs/log.md#branches) is merged,
+   promises durably, and answers with its seat, roster, mark and list of records. Every answer on the log's [branch](../docs/internals/log.md#branches) is merged,
    whoever gave it: a record is evidence even from a keeper that may have forgotten others, and so
    is the forwarding pointer of one that has retired. A refusal for a higher promise, now or later, ends
    the takeover: it must never pass for silence. A keeper that answers pings and isn't sick gets 8 s for its sync. One that has been late is asked
    how long its drive has lately taken, and every limit that depends on it, here and in appends and moves, grows by a multiple of that.
-3. [Choose the branch](../docs/log.md#choosing-a-branch), and take its highest roster. Each of its seats is now *trusted* (it answered as that very seat), *unproven* (the same
+3. [Choose the branch](../docs/internals/log.md#choosing-a-branch), and take its highest roster. Each of its seats is now *trusted* (it answered as that very seat), *unproven* (the same
    tenure, in another incarnation or [under another id](#a-folder-that-was-only-unmounted)), *off the branch* (the same tenure, in another history), *lost* (it answered with no log or another tenure,
    or its node was removed or replaced by an empty folder) or *silent*. Go on in these cases only:
    - **Strong.** The roster isn't provisional, and each set has a quorum of trusted seats.
    - **Weak.** No seat is silent, and no set has more than two that are lost or off the branch. Every one of the log's present homes has answered too,
-     and so have the seats of the [three highest rosters](../docs/log.md#choosing-a-branch) heard,
-     and none of them knows a later epoch than the taker. If any seat is lost, or a set has fewer than three, [every member](../docs/log.md#an-old-roster) of the cluster has.
-     The roster isn't [known to be old](../docs/log.md#an-old-roster), and no set has three seats that are lost or [on copies](../docs/epochs.md#folders-that-are-copies) that the epoch doesn't list yet.
+     and so have the seats of the [three highest rosters](../docs/internals/log.md#choosing-a-branch) heard,
+     and none of them knows a later epoch than the taker. If any seat is lost, or a set has fewer than three, [every member](../docs/internals/log.md#an-old-roster) of the cluster has.
+     The roster isn't [known to be old](../docs/internals/log.md#an-old-roster), and no set has three seats that are lost or [on copies](../docs/internals/epochs.md#folders-that-are-copies) that the epoch doesn't list yet.
      If it lists them, every member has answered. If three of a set are in incarnations that it doesn't list, three voters have. The answers come from
      three hosts at least, since two may have been rolled back together to an epoch that had no others. With
-     [fewer than five voters](../docs/epochs.md#three-or-four-voters), the epoch lists the present incarnations of those that answer: all of them, or all but one if the voters are four.
+     [fewer than five voters](../docs/internals/epochs.md#three-or-four-voters), the epoch lists the present incarnations of those that answer: all of them, or all but one if the voters are four.
      The same goes for the seats of a set of three or four, [however many the voters are](bugs/150-small-set-of-keepers-forks.md).
-   - **Attested.** Each set has a quorum of seats that have forgotten nothing, [on an operator's word](../docs/log.md#resuming).
+   - **Attested.** Each set has a quorum of seats that have forgotten nothing, [on an operator's word](../docs/internals/log.md#resuming).
 4. From the highest mark, take the highest accepted record at each position. Stop at the first hole, or at
    the first record whose author is older than its predecessor's. A listed record that then can't be
    fetched ends the takeover: it is not a hole. If a keeper is a second late with it, another is asked as well.
 5. Restamp the roster with the new generation. In the strong case, it must be stored by a quorum. In the
    weak case, unproven seats are relabelled with the incarnations that answered, those that are lost or off the branch become **vacant**, the roster is
-   provisional, it may [propose a branch](../docs/log.md#beginning-a-branch), and it must be stored by *every* seat that isn't vacant. No record is sent and no move is begun before that.
+   provisional, it may [propose a branch](../docs/internals/log.md#beginning-a-branch), and it must be stored by *every* seat that isn't vacant. No record is sent and no move is begun before that.
 6. Commit the prefix under the new generation, then a START record, and only then serve. A provisional
    roster is now sent again, under the next serial, as an ordinary one. START says nothing about the records
    before it, because one that was never committed may be recovered on top of other ones.
@@ -80,7 +80,7 @@ Otherwise a takeover asks every member for a newer roster. If none has one, beca
 
 The roster that a salvage makes says that it is a salvage's, and goes on saying so until the log's user has committed a record of that. So if the salvage fails after step 5, the
 ordinary takeover that finishes it records it instead. The roster also lists the log's salvages. Each has a number, which is above its predecessor's and no less than the epoch's count of
-accepted losses, so it grows even if the keepers that are left missed the one before. Every salvage begins a [branch](../docs/log.md#branches), which supersedes all that came before.
+accepted losses, so it grows even if the keepers that are left missed the one before. Every salvage begins a [branch](../docs/internals/log.md#branches), which supersedes all that came before.
 
 A catalog shard for which no member has a mark is created again, on its homes, in a generation above all that any member has heard of, and in the branch of a salvage. Every member must have said so twice, in one epoch.
 A home that has a mark by then refuses, so a second try can't replace a first that has committed anything.
@@ -116,7 +116,7 @@ has that seat, and is unproven, like any keeper that may have been rolled back. 
 
 ### Changing a move, and retiring late
 
-Until step 4 of [a move](../docs/log.md#moving) the writer may change the destination, unless the move is an [evacuation](../docs/log.md#full-keepers). It adopts (old, new'), where new' may be the old set itself,
+Until step 4 of [a move](../docs/internals/log.md#moving) the writer may change the destination, unless the move is an [evacuation](../docs/internals/log.md#full-keepers). It adopts (old, new'), where new' may be the old set itself,
 stops counting on the seats that only the abandoned set had, and goes on from step 2. This is safe because every
 commit so far is on a quorum of the old set. It holds for an inherited joint roster too, whose final roster
 may be on a few keepers already: step 5 of the takeover has outranked that on a quorum of the new set.
@@ -139,7 +139,7 @@ Inherited writes and new logs may use half of a keeper's reserve of 1 MiB. The r
 
 ### Reclaiming a disk
 
-A writer with records waiting pads the calls by which it [tests its keepers](../docs/log.md#who-may-take-a-log) to 9,000 bytes, so one that can send only small packets counts as cut off, whatever the epoch says of it.
+A writer with records waiting pads the calls by which it [tests its keepers](../docs/internals/log.md#who-may-take-a-log) to 9,000 bytes, so one that can send only small packets counts as cut off, whatever the epoch says of it.
 It may be a keeper too, with a record that it can't send. So a fence hears it half a second late, by when the other keepers usually suffice.
 Silence is counted for the node and not the log, so all of a dead host's disks share one wait. A taker that has waited probes again, in case
 a rival has got in first, and then asks the rival. So two takers don't go on fencing each other.
@@ -169,7 +169,7 @@ is out of date. A holder never answers with zeros.
 *pins* (version, blocks) of the inodes that could need a write in that range. Every block in the range that no pin
 sees becomes discarded. On a copy that is behind, a pin sees an older block, which is only kept a while longer.
 A discarded block with a successor, both within the copy's version, is then folded into it: the successor
-takes the lower floor. One that a pin sees is left, since [a host that rejoins](../docs/objects.md#copies-that-return-after-a-salvage) may bring its write back. With no pins, and born in the range, the whole copy is removed.
+takes the lower floor. One that a pin sees is left, since [a host that rejoins](../docs/internals/objects.md#copies-that-return-after-a-salvage) may bring its write back. With no pins, and born in the range, the whole copy is removed.
 
 ### An answer that stops being true
 
@@ -200,7 +200,7 @@ written to, or lose its copy, between two chunks, so:
 
 - The source sends every block whose span (floor, position] isn't skipped entirely. If the position itself is
   skipped, the floor is all that matters, and the block may travel as *damaged*.
-- Each chunk begins just after the last block sent, since [another copy's evidence](../docs/objects.md#copies-that-return-after-a-salvage) may put a new one before the next.
+- Each chunk begins just after the last block sent, since [another copy's evidence](../docs/internals/objects.md#copies-that-return-after-a-salvage) may put a new one before the next.
 - At every chunk the source must still cover what it did when reading began, or the fetch starts again.
 - The target fills its copy from the chunks, and with the last gains that first coverage less the positions that it skipped.
 
@@ -208,7 +208,7 @@ Stand-ins for a home that is down get only new writes, unless just one home is l
 home drops a copy only when each of the three homes has confirmed that very object: in the same epoch as its own, an undamaged copy that
 covers at least as much. In the same step as dropping, it checks that its epoch hasn't changed and that its copy
 hasn't grown. A home whose copy is damaged is told to fetch those blocks from it, since it may have the last good ones.
-Of a [disputed](../docs/objects.md#copies-that-return-after-a-salvage) object, each home must also be shown to have every block.
+Of a [disputed](../docs/internals/objects.md#copies-that-return-after-a-salvage) object, each home must also be shown to have every block.
 
 ### Damage that a check has seen
 
@@ -232,7 +232,7 @@ So a pin sees through discarded blocks, and Retain spares the block below. The l
 
 ### Inherited staged writes
 
-Write-back sends staged blocks by reference. The holder moves them into the real object, and empties the staged one, in one commit ([short writes](../docs/store.md#order) may be copied instead);
+Write-back sends staged blocks by reference. The holder moves them into the real object, and empties the staged one, in one commit ([short writes](../docs/internals/store.md#order) may be copied instead);
 a node that lacks them is sent the bytes. A writer that inherits pointers reads each block from the staged object, or else from
 the real one, on whichever member has that, even one that is draining or marked down. There it must match the **fingerprint** that the pointer has of each block:
 after a salvage the pointer may be one that never committed, and a lost write may have had its position. It skips those that a later write in the tail replaces, since a power cut may have torn that write over them on every holder. It serves each as soon as it has it, and makes a checkpoint at once, by reference too. If the inode can't be read, it still fetches them for reads, looking in every object of the slot. If some block can be had
@@ -256,7 +256,7 @@ A store with neither an identity nor any label is never served.
 
 ### A sole voter
 
-If the sole voter is lost, even to an empty folder under its name, `status` advises a `member remove` of it. Nobody can decide that, so the node that takes the command [forces an epoch](../docs/epochs.md#when-three-voters-are-gone-for-good), though it accepts no loss.
+If the sole voter is lost, even to an empty folder under its name, `status` advises a `member remove` of it. Nobody can decide that, so the node that takes the command [forces an epoch](../docs/internals/epochs.md#when-three-voters-are-gone-for-good), though it accepts no loss.
 Any member may be the only one to have heard of the voter's last epoch, so each must answer or be named too. That the voter had admitted nobody else is part of the operator's check.
 A forced epoch splits the cluster if that check is wrong, so this removal always takes `--yes`.
 
@@ -274,7 +274,7 @@ Later files are let in on an operator's word, since they may fill blocks that ar
 
 | Files | Are let in by |
 |---|---|
-| A whole host that `accept-loss` named, even if the survivors never heard of its era | [`--rejoin`](../docs/runbook.md#restoring-a-whole-cluster) |
+| A whole host that `accept-loss` named, even if the survivors never heard of its era | [`--rejoin`](../docs/recovering.md#restoring-a-whole-cluster) |
 | A store of a later epoch of the era that a forced one ended, from any node but a survivor | that `accept-loss` |
 | Such a store of an era that the survivors never heard of. A drill on that host leaves the same label | `kelpie drive add` |
 | A later store that was being served when the epoch was forced | that `accept-loss`. It is labelled afresh at once |
@@ -282,7 +282,7 @@ Later files are let in on an operator's word, since they may fill blocks that ar
 
 ### Disputed epochs
 
-This goes with the four kinds of [evidence for an era](../docs/epochs.md#taking-an-era-on).
+This goes with the four kinds of [evidence for an era](../docs/internals/epochs.md#taking-an-era-on).
 The last three don't count for a node that can prove its memory and finds another incarnation of itself in that epoch. The last two don't while a node that the epoch has removed is running, since that may have saved writes.
 
 Without evidence, a node that can't prove its memory **disputes** the epoch. It refuses the calls of those that have it, and takes no operator's word while one of them runs. `status` on both sides names the other.
@@ -314,7 +314,7 @@ other voters don't compete meanwhile. So a slow drive is gone round where that i
 Agreement stays halted until an operator accepts the loss, naming the lost nodes. The node that takes the command
 calls every member and catches up with the newest. It refuses if a named node answers, or if the voters could still
 decide once some that weren't named answered. Otherwise it removes the named nodes, seats voters from those that
-answered, and starts an [era](../docs/epochs.md#eras). The epoch's number is 1,000 higher, since logs may name epochs that the lost voters decided unheard.
+answered, and starts an [era](../docs/internals/epochs.md#eras). The epoch's number is 1,000 higher, since logs may name epochs that the lost voters decided unheard.
 If a member that answers has a later era, which the lost voters can no longer vouch for, the node takes that on first.
 Two nodes may take the command at once, so the survivor with the lowest id chooses: it takes on the first forced epoch that it is sent, and the other command is superseded.
 

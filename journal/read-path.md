@@ -1,7 +1,7 @@
 # Making reads cheaper
 
 One disk's 4 KiB reads were limited by its gateway's thread, and the aim was three times as many. We got about twice. The rules that came of
-this are in [docs/objects.md](../docs/objects.md#how-a-gateway-reads).
+this are in [docs/objects.md](../docs/internals/objects.md#how-a-gateway-reads).
 
 All figures are from fio over NBD to six nodes on one 32-core VM, with a 1 GiB disk and `--cache-size 64M`, so that 98% of reads missed the cache. Other work
 kept every core busy throughout. Most runs were therefore made in the real-time scheduling class, and one binary still varied from 60,000 to 83,000 reads a second.

@@ -8,7 +8,7 @@ flush that succeeded on the replaced gateway, and `disk list` and `disk show` gi
 On real processes it took a trick. The node reads its clock from the vDSO without the C library, which libfaketime would miss, and a time namespace's offset is fixed once it has a process.
 Neither was tried. The tests preload a shim that patches the vDSO, and with that the code that had leases served the stale read.
 
-**What was built.** [Each read is confirmed by the keepers](../docs/log.md#reads), and leases are gone. Keeping them as an option would have meant
+**What was built.** [Each read is confirmed by the keepers](../docs/internals/log.md#reads), and leases are gone. Keeping them as an option would have meant
 two ways to read, to take over and to adopt, of which the quicker is unsafe.
 
 ## What the model changed

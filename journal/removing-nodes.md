@@ -6,7 +6,7 @@ stopped every disk from opening. And `drain` said "holds nothing" with a VM atta
 ## Saying what is at stake
 
 The question is asked when logs, the catalog and the voters may be waiting for the very nodes in it. So the survey and `check`, which take each disk's log over, are no use.
-It is answered from what the keepers have: [docs/objects.md](../docs/objects.md#what-giving-up-a-node-would-cost). In the simulator, with three of six hosts gone after a power cut, among them three voters,
+It is answered from what the keepers have: [docs/objects.md](../docs/internals/objects.md#what-giving-up-a-node-would-cost). In the simulator, with three of six hosts gone after a power cut, among them three voters,
 the disks that it names are exactly those that turn out to have unreadable blocks.
 
 **Only thought about.**

@@ -14,7 +14,7 @@ and ran them against that commit with the bare name in place of the export. All 
 | A `writeback` client reconnects after a crash | its flush succeeded over a lost write |
 | A closed connection's packets are held up | they landed on the next connection's write |
 
-No rule about connections cures these, since the node can't know who is connecting. [The design](../docs/reservations.md) gives the VM a secret, and keeps that in the disk's log.
+No rule about connections cures these, since the node can't know who is connecting. [The design](../docs/internals/reservations.md) gives the VM a secret, and keeps that in the disk's log.
 
 ## Migration: the log follows the writes
 

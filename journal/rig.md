@@ -1,7 +1,7 @@
 # A rig with devices, storms and many nodes
 
 **The problem.** Nearly all figures came from tmpfs, with disks of 16 MiB or less. That has no file system, block layer or rate, and no way to count drives' bytes or flushes. Short trials on a real drive had much longer tails.
-The new rows bear that out: the main number is 42 to 59 ms, where tmpfs had 12 to 19, and a repair takes 39 s, where it took 15. [The method](../docs/bench.md#the-main-number) is in the manual.
+The new rows bear that out: the main number is 42 to 59 ms, where tmpfs had 12 to 19, and a repair takes 39 s, where it took 15. [The method](../docs/internals/bench.md#the-main-number) is in the manual.
 
 ## Choices
 

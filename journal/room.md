@@ -1,7 +1,7 @@
 # Setting room aside
 
 Nine bugs on full drives had one shape: work was accepted without the room to finish it, and then stood in the way of what would have made room.
-The rule is now that room is set aside before work is accepted, and only what frees room or opens a disk may use the last of it. [The manual](../docs/log.md#full-keepers) has the result.
+The rule is now that room is set aside before work is accepted, and only what frees room or opens a disk may use the last of it. [The manual](../docs/internals/log.md#full-keepers) has the result.
 
 ## Who tells a delete from a snapshot
 

@@ -3,7 +3,7 @@
 **The problem.** On real processes, a node with TCP blocked or its large packets dropped, in either direction, was still up after three minutes, with
 `--repair-after 3s`. In two of those four cases health was `ok`. A node with a frozen drive went out, but kept the catalog's shards, and `status` asks nothing of a node that is out.
 
-**Chosen** ([the rules](../docs/epochs.md#sick-nodes)): neighbours exchange a large probe with a call back, the epoch records why a node is down, and it
+**Chosen** ([the rules](../docs/internals/epochs.md#sick-nodes)): neighbours exchange a large probe with a call back, the epoch records why a node is down, and it
 must pass the same probes to return. It is the only detector that was built. In the simulator such a node is down after about 16 s.
 An idle node pays for 1.2 probes a second, which is about 22 KB each way, and for twelve more sockets, at any size of cluster.
 

@@ -60,7 +60,7 @@ back to `ok`, for one reason: with agreement halted, `status` didn't ask a node 
 
 **Found by a flaky test of real processes.** With every drive full, `disk delete` sometimes never finished. When the keepers' files
 filled before the stores did, a refused write stayed uncommitted in the log, and the delete waited behind it. We had seen this
-coming and thought it too rare to matter. Such writes are now [abandoned](../docs/log.md#full-keepers). That alone
+coming and thought it too rare to matter. Such writes are now [abandoned](../docs/internals/log.md#full-keepers). That alone
 made the test fail more often, 3 runs of 12, at a read: the new takeover found no room even for its START. The keeper's reserve counted on
 growing its files, by a figure for free space that was a second old, and the store had filled the drive meanwhile. The simulator's figure is
 exact, so it never saw this. The real one now is too, on a drive that is nearly full. A review of that
@@ -168,7 +168,7 @@ Nobody has yet undone old fixes to see whether the chores find them.
 ## A new log of four keepers, with no fault
 
 In seed 4006495 at d18e3b93, one of five keepers didn't answer a disk's creation within 100 ms, under a loss of 1% of messages, and the log began without it. Two of the other four were destroyed 9 ms later, one of them for good.
-`status` advised `member remove`, as [the limits](../docs/promises.md#limits) say it will. But the simulator's operator never came, since it reckoned that only a fault can leave a keeper out.
+`status` advised `member remove`, as [the limits](../docs/internals/audit.md#limits) say it will. But the simulator's operator never came, since it reckoned that only a fault can leave a keeper out.
 It now also comes if the seed loses messages, and a set of exactly four really has fewer than three members above doubt. A host must still be gone for good and named by `status`, and every saved write is still demanded.
 
 A tester who read the change found it less strict than before, and wider than its reason. In the two seeds of five that lose messages, any set of four is excused, with no evidence that a lost message made it so.

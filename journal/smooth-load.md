@@ -5,7 +5,7 @@ It stays for its rows against Ceph, which haven't all been measured again.
 
 Kelpie, its first complete version (`a3c1076`, the baseline) and Ceph 16.2, under the same loads over NBD. Each had six nodes and
 three copies on one otherwise idle 32-core VM, so **all nodes shared one drive, and the network was loopback**. Kelpie ran with
-encryption, checksums, real syncs and `writethrough`. [Measuring](../docs/bench.md) describes the loads and Ceph's tuning.
+encryption, checksums, real syncs and `writethrough`. [Measuring](../docs/internals/bench.md) describes the loads and Ceph's tuning.
 
 The VMs differ a good deal, so compare figures only within one. All are medians of three runs unless stated, with the worst run in brackets.
 

@@ -2,7 +2,7 @@
 
 **The problem.** A record that didn't decode, or a checkpoint too large to send, aborted the node that took the log. A keeper then adopted the log and aborted in its turn, at every start.
 
-**Chosen:** the node stays the log's writer and appends nothing ([the rules](../docs/bounds.md#a-log-that-cant-be-replayed)). The alternatives were only reasoned about:
+**Chosen:** the node stays the log's writer and appends nothing ([the rules](../docs/internals/bounds.md#a-log-that-cant-be-replayed)). The alternatives were only reasoned about:
 
 - *Give the log up again.* Its keepers would adopt it every second or so, each takeover adds a record that no checkpoint could trim, and nobody would move it off a dead keeper.
 - *Run a session on a blank state.* Every path that reads the state would then have to know that it is false. One that didn't would tell a VM that its reservation had ended.

@@ -8,7 +8,7 @@ So counts are exact, CPU times may be off by half, and speeds mean little. CPU i
 
 ## The race
 
-af1971c has three layouts behind `--layout`, and 53479eb removes the losers. They share [paged maps](../docs/store.md), the allocator and a cleaner, and differ in where an overwrite goes:
+af1971c has three layouts behind `--layout`, and 53479eb removes the losers. They share [paged maps](../docs/internals/store.md), the allocator and a cleaner, and differ in where an overwrite goes:
 
 - **Out of place:** always to a fresh page, as before.
 - **In place,** unless a snapshot keeps the old block. Then to a fresh page.
@@ -41,7 +41,7 @@ The winner's fresh figure was taken before the drive got busy. Minutes after its
 | Snapshots, and 70% of the bytes staged, 32 KiB to 1 MiB | 0.65; 1.00; 1.04 | 0.45; 1.74; 1.43 | 0.45; 1.73; 1.43 | 0.032; 1.01; 1.73 |
 
 **Choice.** Copy away, the only one that stays in order under snapshots. It pays with a read and a second write for the first change after each snapshot. This load is its worst, since nearly every write is such a change.
-Merges are no longer atomic, which needed [an argument of its own](../docs/store.md#writes). Only thought about: checksums beside the data, where a torn sector harms blocks that no log holds, and a library's B-tree.
+Merges are no longer atomic, which needed [an argument of its own](../docs/internals/store.md#writes). Only thought about: checksums beside the data, where a torn sector harms blocks that no log holds, and a library's B-tree.
 
 ## The race on a cluster
 

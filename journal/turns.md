@@ -20,7 +20,7 @@ A 1 MiB staging call took 18 ms, of which about one was in the holder. At 3 Gbit
 
 ## What was chosen
 
-The old window gave turns by request, and write-back had 24 MiB of its own beside it. [The new queue](../docs/objects.md#turns) gives turns by bytes, sizes both windows by delay, puts write-back last, and gives surges a lane of their own.
+The old window gave turns by request, and write-back had 24 MiB of its own beside it. [The new queue](../docs/internals/objects.md#turns) gives turns by bytes, sizes both windows by delay, puts write-back last, and gives surges a lane of their own.
 It is one `Arc<Mutex>`, and not a task on one thread, since a hand-over costs a wake-up each way and the lock is taken only for bulk transfers.
 
 | The queue by itself, in ms | p99 before the freeze | p99 after | p99.9 after | Calm guests' p99 after | Reads' p99 after | Three copies, s |

@@ -8,7 +8,7 @@ Eras refuse most later folders, but not those of the very epoch that was restore
 
 ## Two designs
 
-**Branches in the log.** A takeover in which three keepers can't prove their memory has every seat store a random branch, and what a node holds of any other branch is ignored. [`docs/log.md`](../docs/log.md#branches) has the rules.
+**Branches in the log.** A takeover in which three keepers can't prove their memory has every seat store a random branch, and what a node holds of any other branch is ignored. [`docs/log.md`](../docs/internals/log.md#branches) has the rules.
 
 **A registry.** A disk's catalog entry names its keepers and a term. A weak takeover draws a new term, hears the registered set, and ignores whatever is from below the registered term. Terms begin with the era, so they grow across a restore.
 

@@ -1,7 +1,7 @@
 # A log follows its gateway
 
 **Problem.** Each disk hashed to its own five keepers. Among 600 hosts a gateway then talks to about 260 of them, and each durable write costs
-three calls and three syncs that it shares with nothing. Calls and wake-ups are most of a node's CPU. The rules are in [docs/log.md](../docs/log.md#where-a-log-lives).
+three calls and three syncs that it shares with nothing. Calls and wake-ups are most of a node's CPU. The rules are in [docs/log.md](../docs/internals/log.md#where-a-log-lives).
 
 ## What was raced
 

@@ -2,7 +2,7 @@
 
 The main job is every host's guests at their peak, while one host freezes and is repaired. This is 0.3.0 (`c533d1cd`), before anything was tuned.
 
-**It is not the full 600 hosts.** It is the most that one machine gives: six hosts at their full load, and 96 nodes of which four have guests. The machine is a 32-core AMD EPYC VM with 128 GiB, and the drives are [loop devices in memory](../docs/bench.md#the-devices).
+**It is not the full 600 hosts.** It is the most that one machine gives: six hosts at their full load, and 96 nodes of which four have guests. The machine is a 32-core AMD EPYC VM with 128 GiB, and the drives are [loop devices in memory](../docs/internals/bench.md#the-devices).
 Each cell has the range of seeds 1 to 3. No run had a wrong answer or an error. To make it again:
 
     scripts/compare --rows six-hosts:devices,spread --systems kelpie,limit --repeats 3
@@ -48,7 +48,7 @@ Each cell has the range of seeds 1 to 3. No run had a wrong answer or an error. 
 
 ¹ For `spread`, seeds 2 and 3 only, since the first run took the copying to begin at another moment. Its nodes are sampled only every second or so.
 
-**The limits** are [counted](../docs/bench.md#limits) for a server whose own logic is free. A write waits in an ideal fair queue on its link, and then for six messages and a sync at what they cost on this machine.
+**The limits** are [counted](../docs/internals/bench.md#limits) for a server whose own logic is free. A write waits in an ideal fair queue on its link, and then for six messages and a sync at what they cost on this machine.
 The repair's is the 8 s of `--repair-after`, and the bytes that were copied at the caps of five links and drives.
 
 ## What it says

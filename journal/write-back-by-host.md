@@ -6,7 +6,7 @@ a merge on three holders, a record and four briefs. Among 600 hosts a node with 
 ## What was chosen
 
 After three small checkpoints in a row, a disk waits for its node's next round, a minute apart, and one message to each holder carries all the disks' blocks
-([the rule](../docs/objects.md#memory)). Waiting alone would save no merges on a large disk, where each write is to another object. Sharing alone would
+([the rule](../docs/internals/objects.md#memory)). Waiting alone would save no merges on a large disk, where each write is to another object. Sharing alone would
 gather nothing, since among 600 each holder got a merge only every 9 s. The shared messages are a first try: whatever they don't store goes the usual way, so they need no rules for late or full holders.
 
 In the simulator (`costs.rs`), 67 disks of 1 GiB each write 4 KiB every 3 s, anywhere. These are calls for each write. The first row is the same build with rounds switched off.

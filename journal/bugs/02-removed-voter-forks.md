@@ -23,7 +23,7 @@ The logs had the same hole, and need no epoch to fall into it: two rolled-back h
 With fewer than five voters, of which two or more are not in their seated incarnations, there is no quorum without an operator's word (`may_be_superseded`, in `membership/src/quorum.rs`). A weak takeover waits
 in the same case, until the epoch lists the new incarnations (`log/src/answers.rs`). The word is `kelpie cluster confirm-voter`, or a command that gives up one of the voters. `status` says what to check first.
 
-Nothing weaker will do: with two rolled back, the three hosts have the very bytes that a plain power cut would have left them ([the argument](../../docs/epochs.md#three-or-four-voters)).
+Nothing weaker will do: with two rolled back, the three hosts have the very bytes that a plain power cut would have left them ([the argument](../../docs/internals/epochs.md#three-or-four-voters)).
 What this left within two losses is [bug 90](90-two-of-three-cut-off-and-given-up.md) and [bug 136](136-five-voters-rolled-back-with-former-ones.md).
 
 ## Cost

@@ -12,7 +12,7 @@ A tester ran five hosts with `--trust-drives`. After one power cut n0, n2 and n3
 
 ## Cause
 
-A node [takes an era on](../../docs/epochs.md#eras) only from three of its members. n1 and n4 see just what they would if n2 and n3 had started on the folders of a drill.
+A node [takes an era on](../../docs/internals/epochs.md#eras) only from three of its members. n1 and n4 see just what they would if n2 and n3 had started on the folders of a drill.
 
 ## What was tried
 

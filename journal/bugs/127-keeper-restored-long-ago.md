@@ -43,7 +43,7 @@ It wasn't kept, since by that rule one voter that never returns from a power cut
 
 The first fix had a takeover hear every member after any return from `out`. Swarm seed 75 then waited for an operator after a plain power cut.
 
-Ghosts now also need [most of their time's hosts](../../docs/epochs.md#the-rule-of-a-tenth), so five or fewer can only bring back a cluster that had at most nine. The expected failure has five, and still fails. `rivals::minorities::ghosts_that_are_no_majority_serve_nothing_and_begin_no_era` has ten, and served the old disk before that guard.
+Ghosts now also need [most of their time's hosts](../../docs/internals/epochs.md#the-rule-of-a-tenth), so five or fewer can only bring back a cluster that had at most nine. The expected failure has five, and still fails. `rivals::minorities::ghosts_that_are_no_majority_serve_nothing_and_begin_no_era` has ten, and served the old disk before that guard.
 
 ## Cost
 

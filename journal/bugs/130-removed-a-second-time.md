@@ -35,7 +35,7 @@ The only difference is what the operator knows: that `status` lists a node which
 Requiring `--yes` for any removal while the voters wait was built. The expected failure's removal is then refused. But so is every removal of a dead voter after a plain power cut, against C8, and nine other tests of the simulator fail.
 An operator who has to add `--yes` each time is told nothing by it, so it wasn't kept. Making five voters [wait after every power cut](136-five-voters-rolled-back-with-former-ones.md#what-was-tried) doesn't close this.
 
-[Waiting for most of the hosts](../../docs/epochs.md#the-rule-of-a-tenth) was built too, and kept. It doesn't help here, since the four are most of five. Among ten hosts the removal needs `--yes`, as it did before (`rivals::minorities`).
+[Waiting for most of the hosts](../../docs/internals/epochs.md#the-rule-of-a-tenth) was built too, and kept. It doesn't help here, since the four are most of five. Among ten hosts the removal needs `--yes`, as it did before (`rivals::minorities`).
 
 ## Cost
 

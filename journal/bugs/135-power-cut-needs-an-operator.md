@@ -16,7 +16,7 @@ It is the price of the fixes for [bug 2](02-removed-voter-forks.md) and [bug 90]
 
 Right data comes first, and both can't be kept. Take two histories of n0, n1 and n2. In one, the power fails on the first day. In the other, n2 is switched off that day and removed, others join, health is `ok`, and guests write. Then
 the power fails, n0 and n1 are restored to the first day, n2 is switched on, and the others are late. That is two losses. The three have the same bytes and hear the same messages in both, so they do the same. Serving is required
-in the first and stale in the second. With four voters, two are removed together. With three, two can be removed together while they are only cut off, and then one rollback is enough, which to them looks like one reboot. [More](../../docs/epochs.md#three-or-four-voters). [Bug 2237](2237-ghosts-with-one-rollback.md) has the like proof for two emptied voters of five.
+in the first and stale in the second. With four voters, two are removed together. With three, two can be removed together while they are only cut off, and then one rollback is enough, which to them looks like one reboot. [More](../../docs/internals/epochs.md#three-or-four-voters). [Bug 2237](2237-ghosts-with-one-rollback.md) has the like proof for two emptied voters of five.
 
 ## What was tried
 

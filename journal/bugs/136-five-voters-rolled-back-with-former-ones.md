@@ -41,7 +41,7 @@ Both of these were built, and run against membership's quick tests and 49 of the
   But every cluster of any size then serves nothing after any power cut, against S13 and O6. Six other tests of membership and nine of the simulator fail, among them `a_power_cut_from_which_all_return_needs_no_operator_despite_two_losses`.
 - **They wait only if a voter is gone as well.** That closes the case of the empty folder alone. A power cut that costs one drive then needs an operator, so that same test fails, with `two_voters_may_forget_anything` and one more.
 
-Ghosts now also need [most of their time's hosts](../../docs/epochs.md#the-rule-of-a-tenth), so five or fewer can only bring back a cluster that had at most nine. The expected failure has five, and still fails. `rivals::minorities::ghosts_that_are_no_majority_serve_nothing_and_begin_no_era` has ten, and served the old disk before that guard.
+Ghosts now also need [most of their time's hosts](../../docs/internals/epochs.md#the-rule-of-a-tenth), so five or fewer can only bring back a cluster that had at most nine. The expected failure has five, and still fails. `rivals::minorities::ghosts_that_are_no_majority_serve_nothing_and_begin_no_era` has ten, and served the old disk before that guard.
 
 ## Cost
 

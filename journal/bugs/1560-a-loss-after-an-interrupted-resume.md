@@ -11,7 +11,7 @@ After `accept-loss --keep` with every node, it had its last saved writes in all 
 
 ## Cause
 
-Absent keepers [count as losses while the roster is provisional](../../docs/log.md#resuming), since a commit may not have reached all three that went on. Two of them and the emptied one make three.
+Absent keepers [count as losses while the roster is provisional](../../docs/internals/log.md#resuming), since a commit may not have reached all three that went on. Two of them and the emptied one make three.
 The absentees are on the parent branch, so the log looks like [a fork](../forks.md).
 
 ## Fix

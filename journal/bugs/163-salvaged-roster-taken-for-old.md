@@ -8,7 +8,7 @@ From a lead, in a unit test. It takes a surviving keeper that is back from `out`
 
 ## Cause
 
-The salvage chose a new set, and kept the old roster's epoch. The survivor had been done without since that epoch, so the new roster was [known to be old](../../docs/log.md#an-old-roster) as well, and no weak takeover would have it.
+The salvage chose a new set, and kept the old roster's epoch. The survivor had been done without since that epoch, so the new roster was [known to be old](../../docs/internals/log.md#an-old-roster) as well, and no weak takeover would have it.
 
 ## Fix
 

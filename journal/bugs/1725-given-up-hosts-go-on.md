@@ -15,7 +15,7 @@ Three voters resumed unasked, and nothing stopped a history that had an era of i
 | Case | Rule |
 |---|---|
 | Three were given up | They lack [the margin](1722-resume-after-a-rollback.md). |
-| Four or more were, voters or keepers | A host goes on unasked only once it has heard [all but a tenth of its epoch's hosts](../../docs/epochs.md#the-rule-of-a-tenth), and `accept-loss` leaves more than that. |
+| Four or more were, voters or keepers | A host goes on unasked only once it has heard [all but a tenth of its epoch's hosts](../../docs/internals/epochs.md#the-rule-of-a-tenth), and `accept-loss` leaves more than that. |
 | They were resumed by a command | They [stop on meeting the real cluster](1726-ghosts-outlast-the-real-cluster.md). |
 | Each side has given up the other | The smaller stops when they meet, or both if they are equal. `confirm-history` keeps one. |
 

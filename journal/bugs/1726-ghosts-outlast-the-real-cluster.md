@@ -16,7 +16,7 @@ Since eras, a node stopped only if three of its own voters differed from it, and
 
 ## Fix
 
-A node that is [superseded](../../docs/epochs.md#meeting-another-history) serves nothing and erases nothing. Bugs [2232](2232-a-minority-serves-beside-the-rest.md) and [2233](2233-confirm-history-revives-a-ghost.md) were gaps in that rule.
+A node that is [superseded](../../docs/internals/epochs.md#meeting-another-history) serves nothing and erases nothing. Bugs [2232](2232-a-minority-serves-beside-the-rest.md) and [2233](2233-confirm-history-revives-a-ghost.md) were gaps in that rule.
 What ghosts serve before three real hosts answer is still stale: that is [bug 136](136-five-voters-rolled-back-with-former-ones.md). A drill of three hosts on the real network keeps health from being `ok`.
 
 ## What is left, and why

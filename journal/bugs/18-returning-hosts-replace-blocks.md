@@ -13,7 +13,7 @@ Recovery merged their newer blocks, which replaced the ones that the salvaged di
 ## Fix
 
 They can't come back without `--rejoin` ([bug 17](17-given-up-hosts-return.md)). A folder that rejoins serves and offers nothing until it has screened its copies of salvaged disks' old objects
-(`holder/rejoining.rs`; [the rule](../../docs/objects.md#copies-that-return-after-a-salvage)). It keeps one that no other node has. Of any other, it lets the nodes that have a copy fetch what they
+(`holder/rejoining.rs`; [the rule](../../docs/internals/objects.md#copies-that-return-after-a-salvage)). It keeps one that no other node has. Of any other, it lets the nodes that have a copy fetch what they
 lack from before the lost records, and then drops its own.
 
 ## Cost

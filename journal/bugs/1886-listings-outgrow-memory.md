@@ -16,7 +16,7 @@ By reading: each caller's whole list is built at once, under no budget. Each log
 
 ## Fix
 
-Four long listings are built at once, and tenants take turns. Turns aren't enough, since a reply stays in memory until its client has read it. So replies also take room, by their size, which the operator and tenants have apart. [The bounds](../../docs/bounds.md) have the figures.
+Four long listings are built at once, and tenants take turns. Turns aren't enough, since a reply stays in memory until its client has read it. So replies also take room, by their size, which the operator and tenants have apart. [The bounds](../../docs/internals/bounds.md) have the figures.
 
 A page or a selection of up to 128 disks needs no turn, so that libvirt's hook waits for nobody. A selection with no limit costs one more query, to find out whether it is that short.
 

@@ -8,7 +8,7 @@ In a review of [bug 145](145-rejoin-drops-a-copy-before-it-is-used.md)'s fix. Th
 
 ## Cause
 
-So as not to wait for a block that it lacks too, the node read its own, and took a failure for the answer. A failed read [proves nothing](../../docs/objects.md#bad-reads), and a node that waits asked again each second.
+So as not to wait for a block that it lacks too, the node read its own, and took a failure for the answer. A failed read [proves nothing](../../docs/internals/objects.md#bad-reads), and a node that waits asked again each second.
 
 ## Fix
 

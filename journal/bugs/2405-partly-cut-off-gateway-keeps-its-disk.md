@@ -8,7 +8,7 @@ In an outside test of faults. A gateway received no large packets, and a URL at 
 
 ## Cause
 
-A taker asks the writer whether its keepers answer it. Their answers are small, so it said yes, and kept a disk that had a client until it was [marked down as sick](../../docs/epochs.md#sick-nodes).
+A taker asks the writer whether its keepers answer it. Their answers are small, so it said yes, and kept a disk that had a client until it was [marked down as sick](../../docs/internals/epochs.md#sick-nodes).
 The times of `--force` weren't traced, and those faults weren't recorded. One of their causes may be [bug 2864](2864-forced-attach-is-late.md).
 
 ## Fix

@@ -9,7 +9,7 @@ Those three came back while the log's new keepers were paused, and the writer wo
 
 ## Cause
 
-The writer got the new epoch before it learnt that it was deposed. Its roster was [known to be old](../../docs/log.md#an-old-roster), but its set was right, so it gave that the present date. The two sleepers had promised nobody else, and stored it.
+The writer got the new epoch before it learnt that it was deposed. Its roster was [known to be old](../../docs/internals/log.md#an-old-roster), but its set was right, so it gave that the present date. The two sleepers had promised nobody else, and stored it.
 So the old roster passed for a new one, and the takeover asked no other member. Beginning any move had the same effect, since a joint roster had one date for both sets.
 
 ## Fix

@@ -4,7 +4,7 @@ Status: fixed.
 
 ## How it showed
 
-It was a lead from the review of [bug 115](115-delete-under-a-silent-gateway.md), and showed in the simulator. A client's gateway was paused, and a node that [couldn't replay the log](../../docs/bounds.md#a-log-that-cant-be-replayed) took it, as an older release may.
+It was a lead from the review of [bug 115](115-delete-under-a-silent-gateway.md), and showed in the simulator. A client's gateway was paused, and a node that [couldn't replay the log](../../docs/internals/bounds.md#a-log-that-cant-be-replayed) took it, as an older release may.
 A delete went ahead there. The gateway could have replayed the log, and when it woke its client's disk was gone.
 
 ## Cause

@@ -10,7 +10,7 @@ In full: after a power cut, or whenever fewer than three of a disk's keepers are
 
 ## How it showed
 
-`docs/promises.md` had these waits among its limits. But [S7](../../docs/promise-list.md) says that five hosts or more serve every disk with any two down, so they are a bug. They concern only a [weak takeover](../../docs/log.md#takeover), that is, a log of which fewer than three keepers answer in the incarnations that were seated.
+`docs/promises.md` had these waits among its limits. But [S7](../../docs/promise-list.md) says that five hosts or more serve every disk with any two down, so they are a bug. They concern only a [weak takeover](../../docs/internals/log.md#takeover), that is, a log of which fewer than three keepers answer in the incarnations that were seated.
 
 | It waits for | That breaks S7 when | Since |
 |---|---|---|

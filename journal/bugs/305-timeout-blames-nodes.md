@@ -12,7 +12,7 @@ Every timeout had that one message, though a timeout doesn't show its cause.
 
 ## Fix
 
-The message says only what is known: that the disk didn't serve the request in time, for lack of nodes or because of overload (`front/volume.rs`). The report of a [slow request](../../docs/runbook.md#slow-requests) says what it waited for.
+The message says only what is known: that the disk didn't serve the request in time, for lack of nodes or because of overload (`front/volume.rs`). The report of a [slow request](../../docs/operating.md#slow-requests) says what it waited for.
 
 ## Cost
 

@@ -9,7 +9,7 @@ One host is out, the power fails, and a keeper is destroyed. 0.3.0 advised `kelp
 
 ## Cause
 
-The voters wait for hosts by [the rule of a tenth](../../docs/epochs.md#the-rule-of-a-tenth), and answer no takeover, so no keeper can say whom its logs wait for. The advice then named only the missing voters or, by [bug 3260](3260-no-removal-advised-under-the-rule-of-a-tenth.md)'s fix, the hosts that aren't `out`. But once a keeper is removed, its logs wait for every member.
+The voters wait for hosts by [the rule of a tenth](../../docs/internals/epochs.md#the-rule-of-a-tenth), and answer no takeover, so no keeper can say whom its logs wait for. The advice then named only the missing voters or, by [bug 3260](3260-no-removal-advised-under-the-rule-of-a-tenth.md)'s fix, the hosts that aren't `out`. But once a keeper is removed, its logs wait for every member.
 
 With one keeper emptied and a bystander down, of seven hosts, the status advised no removal at all, where 0.3.0 did. It advised `cluster resume` and `cluster confirm-voter`, and `resume --yes` ended the wait. That looks like [bug 3260](3260-no-removal-advised-under-the-rule-of-a-tenth.md), and was not run again after its fix.
 

@@ -5,7 +5,7 @@ Status: fixed.
 ## How it showed
 
 In a review of [bug 325](325-promoted-write-on-a-draining-node.md), in the simulator. A gateway died with staged writes whose pointers only two keepers had, and those went down. The next gateway saved one block, and then overwrote the blocks of those writes. All its keepers were destroyed, and the two returned.
-After the salvage, the first block was as it had been before, and the blocks of one pointer had the last write's data. [Blocks of lost records should never show](../../docs/objects.md).
+After the salvage, the first block was as it had been before, and the blocks of one pointer had the last write's data. [Blocks of lost records should never show](../../docs/internals/objects.md).
 
 ## Cause
 

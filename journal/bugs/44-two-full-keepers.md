@@ -14,7 +14,7 @@ The same stopped a disk with every keeper alive: writes that only one keeper had
 
 ## Fix
 
-A takeover needs no room on any particular keeper. [`docs/log.md`](../../docs/log.md#full-keepers) has the rules.
+A takeover needs no room on any particular keeper. [`docs/log.md`](../../docs/internals/log.md#full-keepers) has the rules.
 
 - It leaves out a record that too many trusted seats lack for it ever to have been committed (`Answers::rules_out_commit_of`).
 - If it is stalled all the same, it **evacuates** the log (`crates/cluster/log/src/writer/room.rs`): a joint roster whose new set has room, can't be exchanged, and commits by itself once both sets have stored that roster.

@@ -52,4 +52,4 @@ For Retain, one run had 437 random steps: writes, trims, 80 snapshots, deletions
 The removal edit and the guard on compaction were read, and nothing was found. No run forced a removal into a leaf. The changed tests are as strict. The two models' Retain changed along with the rule, so they don't check the rule itself.
 
 With and without the fix, one of that tester's scripts read a disk's earlier writes after a salvage. That was run again, with the whole disk compared against its history. In one run of three the disk was exactly as after 99 of its 116 writes, and in the others as after all.
-`accept-loss` had listed it under the latest writes, so these are the ones that it gives up. The script had counted on the spared keepers to have every record before one that they had answered, but [keepers have holes](../../docs/log.md), and a salvage stops at the first.
+`accept-loss` had listed it under the latest writes, so these are the ones that it gives up. The script had counted on the spared keepers to have every record before one that they had answered, but [keepers have holes](../../docs/internals/log.md), and a salvage stops at the first.

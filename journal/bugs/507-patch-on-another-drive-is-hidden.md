@@ -12,7 +12,7 @@ A change that doesn't fit beside its object becomes a patch on another drive of 
 
 ## Fix
 
-The search asks for the coverage of each of a node's copies (`ListPieces`), and a node answers `Unwritten` from the copy that reaches furthest back from the version. The reader then goes [piece by piece](../../docs/objects.md), as it does across nodes.
+The search asks for the coverage of each of a node's copies (`ListPieces`), and a node answers `Unwritten` from the copy that reaches furthest back from the version. The reader then goes [piece by piece](../../docs/internals/objects.md), as it does across nodes.
 
 ## Cost
 

@@ -18,7 +18,7 @@ A doubted write now waits over vhost-user too, until the kernel says that QEMU's
 While a ring is being stopped, the session also asks before each turn, so a dead QEMU's queued requests aren't begun, and its socket is freed within a second.
 
 The tester also saw that a QEMU which is still alive at the source is served after another has booted at the destination. That is unchanged: both nodes of a migration serve the export (R9), and the log judges a device only when its rings start.
-[reservations.md](../../docs/reservations.md#migration) now says so.
+[reservations.md](../../docs/internals/reservations.md#migration) now says so.
 
 ## Cost
 

@@ -14,7 +14,7 @@ A first fix made only new logs leave half of the reserve. Any command, trim or p
 
 ## Fix
 
-Every put has a [claim](../../docs/log.md#full-keepers), which says how much of the reserve it must leave. The node gives its keeper a function that reads the claim from a record's head, so no stored layout changes. [The decision](../room.md) has the options.
+Every put has a [claim](../../docs/internals/log.md#full-keepers), which says how much of the reserve it must leave. The node gives its keeper a function that reads the claim from a record's head, so no stored layout changes. [The decision](../room.md) has the options.
 
 A refused command is abandoned like a refused write, in a shard of the catalog too. Its writer then asks for room before it appends another.
 A shard of over 16 KiB puts its checkpoints off while they don't fit, and any checkpoint of over 64 KiB waits until there is room for its mark too.

@@ -15,7 +15,7 @@ from .clusters import Kelpie
 from .machine import MIB, Json
 from .trial import Trial
 
-# As in the runbook.
+# As in the manual.
 AT_ONCE = 4
 
 

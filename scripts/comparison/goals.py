@@ -4,7 +4,7 @@ from collections.abc import Sequence
 from dataclasses import dataclass
 
 LESS, MORE = "<=", ">="
-# What a node may use beyond --cache-size, as docs/bounds.md derives it.
+# What a node may use beyond --cache-size, as docs/internals/bounds.md derives it.
 MEMORY_OVERHEAD_MIB = 512
 
 

@@ -1,4 +1,4 @@
-"""The operator's part: watching the cluster's status, and doing what the runbook says."""
+"""The operator's part: watching the cluster's status, and doing what the manual says."""
 
 import json
 import subprocess

@@ -1,4 +1,4 @@
-//! The limits that a node works within. `docs/bounds.md` says what happens at each.
+//! The limits that a node works within. `docs/internals/bounds.md` says what happens at each.
 //!
 //! A real node always has [`Bounds::STANDARD`]. They come from the runtime so that the simulator can
 //! scale them down, and a small workload then meets what otherwise only a fleet would.

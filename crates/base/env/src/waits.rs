@@ -17,7 +17,7 @@ use strum::{EnumCount, IntoStaticStr, VariantArray};
 
 use crate::{Instant, Rt};
 
-/// The names are those of a node's log and metrics. docs/runbook.md says what to do about each.
+/// The names are those of a node's log and metrics. docs/operating.md says what to do about each.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, EnumCount, IntoStaticStr, VariantArray)]
 #[strum(serialize_all = "snake_case")]
 pub enum Wait {

@@ -225,7 +225,7 @@ impl fmt::Display for Advice<'_> {
             Self::ReplaceDataDrive => "if this lasts, replace its drive before you restart another node",
             Self::ReplaceLogDevice => {
                 "Leave the node running until you have a new drive, since it can't start on this one. Then stop it, mount \
-                 that empty, and start it; see \"A dead log device\" in the runbook"
+                 that empty, and start it; see \"A dead log device\" in operating.md of the manual"
             }
             Self::RestartAlone => "if this lasts, see that it has room, and then restart it alone",
             Self::MakeRoom => "delete data or add nodes",

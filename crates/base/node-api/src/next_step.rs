@@ -1,4 +1,4 @@
-//! The one command that a status names while disks wait for an operator: "After a power cut" in `docs/runbook.md`.
+//! The one command that a status names while disks wait for an operator: "After a power cut" in `docs/recovering.md`.
 
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;

@@ -1,4 +1,4 @@
-//! Blocks as they travel between gateways and holders. `docs/objects.md` gives the rules.
+//! Blocks as they travel between gateways and holders. `docs/internals/objects.md` gives the rules.
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};

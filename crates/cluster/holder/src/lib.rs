@@ -1,4 +1,4 @@
-//! Objects across the cluster, as `docs/objects.md` describes them.
+//! Objects across the cluster, as `docs/internals/objects.md` describes them.
 //!
 //! [`Holder`] serves this node's copies and sees that they reach their homes. [`Objects`] is the
 //! client that gateways read and write back through. Neither knows what an inode is.

@@ -1,4 +1,4 @@
-//! Which history of a log a keeper belongs to: "Branches" in `docs/log.md`.
+//! Which history of a log a keeper belongs to: "Branches" in `docs/internals/log.md`.
 //!
 //! A cluster that goes back to a backup uses the same generations and positions again, so neither says whose copy
 //! of a log is the real one. These rules do. They have no I/O, and `crates/testing/model` runs them as they are.

@@ -1,4 +1,4 @@
-//! What keepers said to a poll, and how far they can be trusted: step 3 of a takeover in `docs/log.md`.
+//! What keepers said to a poll, and how far they can be trusted: step 3 of a takeover in `docs/internals/log.md`.
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};

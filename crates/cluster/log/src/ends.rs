@@ -1,4 +1,4 @@
-//! Keepers whose last write can't be read: "A keeper's last write" in `docs/log.md`.
+//! Keepers whose last write can't be read: "A keeper's last write" in `docs/internals/log.md`.
 //!
 //! This rule has no I/O, and `crates/testing/model` runs it as it is.
 

@@ -1,4 +1,4 @@
-//! Logs that no takeover can have, and of which the keepers have two histories: "Forks" in `docs/log.md`.
+//! Logs that no takeover can have, and of which the keepers have two histories: "Forks" in `docs/internals/log.md`.
 //!
 //! One folder of a drill beside four real ones has the same bits as one real folder beside four that were rolled back.
 //! The first calls for the older history and the second for the newer, so only an operator can choose.

@@ -1,4 +1,4 @@
-//! Asking a log's present writer before taking the log from it: "Who may take a log" in `docs/log.md`.
+//! Asking a log's present writer before taking the log from it: "Who may take a log" in `docs/internals/log.md`.
 //!
 //! This is only good manners. A fence is safe at any time, whatever the writer says or fails to say.
 

@@ -1,4 +1,4 @@
-//! The replicated log of `docs/log.md`. It neither knows nor cares what its records mean.
+//! The replicated log of `docs/internals/log.md`. It neither knows nor cares what its records mean.
 //!
 //! [`Keeper`] is the acceptor on every node. [`Logs`] finds, creates and takes over logs, and a
 //! takeover yields the one [`Writer`].

@@ -1,4 +1,4 @@
-//! A checkpoint that fewer than three keepers have reached: "Forks" in `docs/log.md`.
+//! A checkpoint that fewer than three keepers have reached: "Forks" in `docs/internals/log.md`.
 //!
 //! It was committed on three, so some have gone back with no sign. If at most two hosts did, the holders have what it
 //! names. If they don't, its keepers may have been left out of a restore, and to go on from it would cost blocks that the

@@ -1,4 +1,4 @@
-//! Going on without silent keepers, on an operator's word: "Resuming" in `docs/log.md`.
+//! Going on without silent keepers, on an operator's word: "Resuming" in `docs/internals/log.md`.
 //!
 //! These rules have no I/O, and `crates/testing/model` runs them as they are.
 

@@ -1,4 +1,4 @@
-//! Going back from branches in which nothing was served: "Resuming" in `docs/log.md`.
+//! Going back from branches in which nothing was served: "Resuming" in `docs/internals/log.md`.
 
 use crate::ancestry::Ancestry;
 use crate::answers::{Answers, Trust};

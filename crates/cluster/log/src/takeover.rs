@@ -1,4 +1,4 @@
-//! Becoming a log's writer. The steps are numbered as in `docs/log.md`.
+//! Becoming a log's writer. The steps are numbered as in `docs/internals/log.md`.
 
 use std::cmp::Reverse;
 use std::collections::BTreeMap;

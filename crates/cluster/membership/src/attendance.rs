@@ -1,4 +1,4 @@
-//! Whom a node has heard since it took on its epoch: "The rule of a tenth" in `docs/epochs.md`.
+//! Whom a node has heard since it took on its epoch: "The rule of a tenth" in `docs/internals/epochs.md`.
 //!
 //! Five voters on old folders, or four hosts that were given up, have the same bits as the first to boot after a power
 //! cut. What tells them apart is that the rest of the cluster follows. So a node that can't prove its memory goes on

@@ -1,6 +1,6 @@
 //! Who is in the cluster: agreement on epochs, their spread, and failure detection.
 //!
-//! `docs/epochs.md` gives the rules. Every node runs `heartbeats` and `probes`, tells the voters what it sees
+//! `docs/internals/epochs.md` gives the rules. Every node runs `heartbeats` and `probes`, tells the voters what it sees
 //! (`petition`) and fetches new epochs (`spread`). A voter also keeps an `agenda`, turns it into a
 //! `draft` of the next epoch, and has that agreed in a `round` of Paxos.
 

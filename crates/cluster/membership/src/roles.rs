@@ -1,4 +1,4 @@
-//! Keeping a folder, and a name, to one role: "Gateway-only nodes" in `docs/epochs.md`.
+//! Keeping a folder, and a name, to one role: "Gateway-only nodes" in `docs/internals/epochs.md`.
 //!
 //! A storage node that came back as a gateway would leave its copies out of every search while it seemed to be up. A
 //! gateway that came back as a storage node would be given data on a drive that was never meant to keep any.

@@ -13,7 +13,7 @@ type Held = (&'static str, &'static str);
 
 const TENANTS: &str = "crates/host/kelpie/tests/cluster/tenants.rs";
 const TOKENS: &str = "crates/testing/sim/tests/sim/tokens.rs";
-const BOUNDS: &str = "docs/bounds.md";
+const BOUNDS: &str = "docs/internals/bounds.md";
 
 const API_CONNECTION: Held =
     ("crates/host/http-api/src/server/mod.rs", "fn the_tenant_with_the_most_connections_makes_room(");

@@ -1,4 +1,4 @@
-//! Every environment variable that the binary reads. `docs/runbook.md` describes them for operators.
+//! Every environment variable that the binary reads. `docs/settings.md` describes them for operators.
 //!
 //! An empty variable counts as unset. A flag wins over a variable, and that over the configuration file.
 //! The one variable read elsewhere is `KELPIE_SABOTAGE`, which a release build doesn't have.
@@ -126,13 +126,13 @@ fn parsed<T: FromStr<Err: Display>>(name: &str) -> Result<Option<T>> {
 #[cfg(test)]
 mod tests {
     #[test]
-    fn the_runbook_has_a_row_for_every_variable() {
+    fn the_manual_has_a_row_for_every_variable() {
         let is_name = |text: &&str| text.contains('_') && text.chars().all(|c| c == '_' || c.is_uppercase());
         let names: Vec<_> = include_str!("environment.rs").split('"').filter(is_name).collect();
         assert!(names.len() > 1);
         for name in names {
             assert!(
-                include_str!("../../../../docs/runbook.md").contains(&format!("\n| `{name}` |")),
+                include_str!("../../../../docs/settings.md").contains(&format!("\n| `{name}` |")),
                 "{name}"
             );
         }

@@ -1,4 +1,4 @@
-//! A holder's copies of objects, on its local drive. `docs/objects.md` says what a copy is.
+//! A holder's copies of objects, on its local drive. `docs/internals/objects.md` says what a copy is.
 //!
 //! There are two kinds of space. **Data pages** hold blocks, and the **leaves** of block maps, which say where
 //! each block is and have its checksums. The **log**, kept twice, has each copy's **root**, which says where its
@@ -8,7 +8,7 @@
 //! writes, which have a task of their own. There is no separate checkpoint: the writer now and then restates
 //! every copy at the log's end, a few in each batch, and drops what lies before.
 //!
-//! `docs/store.md` describes it, and `journal/store-layout.md` has the reasons and the figures.
+//! `docs/internals/store.md` describes it, and `journal/store-layout.md` has the reasons and the figures.
 
 mod background;
 mod backlog;

@@ -1,5 +1,5 @@
 //! Checks Kelpie's promises from outside. It shares no code with the product: it runs the `kelpie`
-//! command and speaks NBD and vhost-user, as any user could. docs/promises.md says what is checked, and how.
+//! command and speaks NBD and vhost-user, as any user could. docs/internals/audit.md says what is checked, and how.
 
 mod check;
 mod error;

@@ -2,7 +2,7 @@
 //!
 //! [`run()`] shares the disks out among threads. Each thread's `worker` takes start times from `arrivals`
 //! and hands them to a `disk`, which draws a request from its `mix`, sends it down its `link`, checks
-//! the answer against its `ledger`, and counts the wait in a `tally`. `docs/bench.md` defines the figures.
+//! the answer against its `ledger`, and counts the wait in a `tally`. `docs/internals/bench.md` defines the figures.
 //! For the main load, [`host`] supplies both the times and the requests, from recordings of real guests.
 
 mod arrivals;

@@ -1,4 +1,4 @@
-//! One of a keeper's segments, written lap after lap and never blanked: "A keeper's last write" in `docs/log.md`.
+//! One of a keeper's segments, written lap after lap and never blanked: "A keeper's last write" in `docs/internals/log.md`.
 //!
 //! [`last_frames`](crate::last_frames) takes it that a sector is blank just when no frame over it was finished. This
 //! shows that the last lap's stamp means the same, through power cuts at any step, a start's own included.

@@ -1,4 +1,4 @@
-//! One write, a power cut, and what its keepers then find: "A keeper's last write" in `docs/log.md`. It runs the
+//! One write, a power cut, and what its keepers then find: "A keeper's last write" in `docs/internals/log.md`. It runs the
 //! shipping [`kelpie_log::ends`] and [`kelpie_log::resume`].
 //!
 //! The write is a frame of two sectors, each of which has the table. The cut may leave a sector that was being written

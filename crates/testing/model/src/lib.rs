@@ -1,4 +1,4 @@
-//! Exhaustive models of the protocols in `docs/log.md`, `docs/objects.md` and `docs/epochs.md`.
+//! Exhaustive models of the protocols in `docs/internals/log.md`, `docs/internals/objects.md` and `docs/internals/epochs.md`.
 //!
 //! They share no code with the implementation: they check the documents, and the simulator checks the
 //! code. Every rule has a switch, so that tests can show the checker to find the harm in leaving it out.

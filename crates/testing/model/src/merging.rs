@@ -1,4 +1,4 @@
-//! Merging a disk's layers while its hosts are backed up one after another: "Merging layers" in `docs/objects.md`.
+//! Merging a disk's layers while its hosts are backed up one after another: "Merging layers" in `docs/internals/objects.md`.
 //!
 //! Each of two slots has a block that the guest writes, and one that it never does. That one begins in an object of an
 //! earlier branch. The keepers are backed up at one moment and the holders at another, in either order.

@@ -1,4 +1,4 @@
-//! Gateway-only nodes, and the sums that they are left out of: "Gateway-only nodes" in `docs/epochs.md`. This model calls
+//! Gateway-only nodes, and the sums that they are left out of: "Gateway-only nodes" in `docs/internals/epochs.md`. This model calls
 //! the shipping rules.
 //!
 //! Nodes are only counted. A gateway stores nothing that it must keep, so any number may be emptied, copied into a drill

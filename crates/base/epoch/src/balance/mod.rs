@@ -1,4 +1,4 @@
-//! Choosing weights that make all nodes equally full. `docs/objects.md` gives the rules.
+//! Choosing weights that make all nodes equally full. `docs/internals/objects.md` gives the rules.
 //!
 //! Weights in proportion to size don't do that: a large host is often picked already when it would win again, racks
 //! take turns whatever their size, and hashing is uneven. But what any weights would do can be counted beforehand,

@@ -1,4 +1,4 @@
-//! Keeping what may be a backup from a writer that has run on through its restore: "Moving" in `docs/log.md`.
+//! Keeping what may be a backup from a writer that has run on through its restore: "Moving" in `docs/internals/log.md`.
 //!
 //! To a keeper, such a writer looks like the one that comes to repair it after it alone has gone back. Only the
 //! writer's other keepers can tell, since restored ones have rebooted, and don't answer as their old seats. The keeper

@@ -1,4 +1,4 @@
-//! Showing that this is still the log's writer, with no clock: "Reads" in `docs/log.md`.
+//! Showing that this is still the log's writer, with no clock: "Reads" in `docs/internals/log.md`.
 //!
 //! Requests for confirmation are numbered, and each message to a keeper covers those made before it
 //! was sent. A request is confirmed once a commit quorum has answered messages that cover it.

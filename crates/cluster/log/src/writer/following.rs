@@ -1,5 +1,5 @@
 //! Taking the log to the keepers near this node and home again, and keeping its homes pointing to it
-//! meanwhile: "Where a log lives" in `docs/log.md`. The moves themselves are ordinary ones.
+//! meanwhile: "Where a log lives" in `docs/internals/log.md`. The moves themselves are ordinary ones.
 
 use std::rc::Rc;
 use std::time::Duration;

@@ -1,4 +1,4 @@
-//! Steps 5 and 6 of a takeover in `docs/log.md`: making what was found this generation's own.
+//! Steps 5 and 6 of a takeover in `docs/internals/log.md`: making what was found this generation's own.
 
 use std::time::Duration;
 

@@ -1,4 +1,4 @@
-//! Keeping the log on the right keepers, while appends go on. The steps are those of `docs/log.md`.
+//! Keeping the log on the right keepers, while appends go on. The steps are those of `docs/internals/log.md`.
 
 use std::collections::BTreeSet;
 use std::rc::Rc;

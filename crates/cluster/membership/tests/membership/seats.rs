@@ -6,7 +6,7 @@ use kelpie_epoch::{State, View};
 
 use crate::cluster::{Cluster, Seen};
 
-/// How many voters `docs/epochs.md` has at most, and at least once there is more than one.
+/// How many voters `docs/internals/epochs.md` has at most, and at least once there is more than one.
 const SEATS: usize = 5;
 const SEATS_LEAST: usize = 3;
 /// The fastest clock in a storm gains one part in this many.

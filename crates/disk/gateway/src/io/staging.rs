@@ -1,7 +1,7 @@
 //! Sending large writes straight to their holders, and logging only a pointer.
 //!
 //! The blocks go into a *staged* object of their own, which no read can see and which overwrites
-//! nothing. Write-back later moves them into their real object by reference. `docs/objects.md` has the rules.
+//! nothing. Write-back later moves them into their real object by reference. `docs/internals/objects.md` has the rules.
 
 use std::rc::Rc;
 

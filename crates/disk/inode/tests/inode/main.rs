@@ -1,4 +1,4 @@
-//! The fold and the census, with a store that keeps the rules of `docs/objects.md`.
+//! The fold and the census, with a store that keeps the rules of `docs/internals/objects.md`.
 
 mod costs;
 mod flat_model;

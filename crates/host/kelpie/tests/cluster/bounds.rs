@@ -1,4 +1,4 @@
-//! Guests, operators and peers that ask for more than a node can give. See docs/bounds.md.
+//! Guests, operators and peers that ask for more than a node can give. See docs/internals/bounds.md.
 
 use std::fs;
 use std::io::{Read, Write};

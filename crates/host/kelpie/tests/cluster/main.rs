@@ -1,5 +1,5 @@
 //! Whole clusters of real processes, driven from outside as a user would: by NBD, the `kelpie` command
-//! and signals. docs/behaviours.md says which test shows what.
+//! and signals. docs/internals/behaviours.md says which test shows what.
 //!
 //! A failing test prints the end of each node's log. Set `KELPIE_KEEP=1` to keep its folder too.
 

@@ -13,7 +13,7 @@ const UNIT: &str = include_str!("../../../../../packaging/kelpie.service");
 const RELAY_SOCKET: &str = include_str!("../../../../../packaging/kelpie-relay.socket");
 const RELAY_UNIT: &str = include_str!("../../../../../packaging/kelpie-relay@.service");
 const SETTINGS: &str = include_str!("../../../../../packaging/kelpie.toml");
-const RUNBOOK: &str = include_str!("../../../../../docs/runbook.md");
+const INSTALLING: &str = include_str!("../../../../../docs/installing.md");
 const GUIDE: &str = include_str!("../../../../../docs/guests.md");
 const SOCKETS: &str = "/var/lib/kelpie-sockets";
 
@@ -89,10 +89,10 @@ impl<'a> Host<'a> {
         assert_ne!(outcome.code, Some(0), "{outcome:#?}");
     }
 
-    /// As the package and the runbook do, but with the running cluster's secret.
+    /// As the package and the manual do, but with the running cluster's secret.
     fn install(&self) {
         let secret = format!("cat {}", self.cluster.path("secret").display());
-        let make_secret = commands(RUNBOOK, "kelpie secret |").lines().next().unwrap();
+        let make_secret = commands(INSTALLING, "kelpie secret |").lines().next().unwrap();
         self.run(&format!("install -D -m 644 {PACKAGING}/kelpie.toml /etc/kelpie/kelpie.toml"));
         self.run(&format!(
             "{PACKAGING}/postinst configure; {}",

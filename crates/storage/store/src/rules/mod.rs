@@ -1,4 +1,4 @@
-//! Merge, read and retain as `docs/objects.md` defines them: pure functions of a block map.
+//! Merge, read and retain as `docs/internals/objects.md` defines them: pure functions of a block map.
 //!
 //! After any merge, the stretches `(floor, position]` of one index's entries don't overlap. A slice called
 //! `versions` holds the entries of one index, oldest first.

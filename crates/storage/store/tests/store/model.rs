@@ -1,4 +1,4 @@
-//! A copy as `docs/objects.md` describes it, written for plainness instead of speed.
+//! A copy as `docs/internals/objects.md` describes it, written for plainness instead of speed.
 
 use std::collections::BTreeMap;
 

@@ -9,7 +9,7 @@ use crate::history::{Micros, SECOND};
 
 const EXAMPLES_PER_RULE: usize = 5;
 
-/// docs/promises.md says which promise each of these holds to account.
+/// docs/internals/audit.md says which promise each of these holds to account.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Rule {
     /// An answered write was lost.

@@ -146,7 +146,7 @@ impl Nemesis<'_> {
         if self.rng.bool() { self.retire(node) } else { self.evict(node) }
     }
 
-    /// The runbook's steps for a host that still works.
+    /// The manual's steps for a host that still works.
     fn retire(&mut self, node: usize) -> Result<()> {
         let name = cluster::name(node);
         self.fault(FaultKind::Drain, &[node], |this| this.insist(&format!("member drain {name} --no-wait")))?;

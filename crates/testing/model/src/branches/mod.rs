@@ -1,4 +1,4 @@
-//! One slot of two blocks, whose log goes back while its holder may not, as "Branches" in `docs/objects.md` has it.
+//! One slot of two blocks, whose log goes back while its holder may not, as "Branches" in `docs/internals/objects.md` has it.
 //!
 //! The one holder stands for any. Its files of an undone history may turn up at any time, and are then merged in.
 //! An audit may go by the checkpoint before the last, or even by an undone one. Snapshots, patches and recovery

@@ -1,4 +1,4 @@
-//! Eras, as `docs/epochs.md` has them. This model calls the shipping rules: `Eras::lineage`, `begins_era` and `Evidence`.
+//! Eras, as `docs/internals/epochs.md` has them. This model calls the shipping rules: `Eras::lineage`, `begins_era` and `Evidence`.
 //!
 //! A decision is one step, since the parent module checks Paxos. It leaves the epoch with its voters as an accepted
 //! proposal, and any host may be the only one to hear of it before the power fails. A host stores an epoch some time

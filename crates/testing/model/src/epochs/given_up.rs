@@ -1,5 +1,5 @@
 //! Hosts that `accept-loss` has given up, and that boot out of the survivors' reach: "The rule of a tenth" in
-//! `docs/epochs.md`. This model calls the shipping rules.
+//! `docs/internals/epochs.md`. This model calls the shipping rules.
 //!
 //! Hosts are only counted. The survivors accept a loss at any size, and then the others boot one by one. They are taken to
 //! have all the voters that they could want, and no operator. Up to two survivors are emptied, and answer them.

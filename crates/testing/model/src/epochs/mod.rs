@@ -1,4 +1,4 @@
-//! Agreement on epochs, as "Agreement" in `docs/epochs.md` has it: one instance of Paxos for each
+//! Agreement on epochs, as "Agreement" in `docs/internals/epochs.md` has it: one instance of Paxos for each
 //! epoch, among voters that may forget.
 //!
 //! There are no clocks. Any request may arrive at any later time or never, which covers silence of any

@@ -1,4 +1,4 @@
-//! Two histories that meet, as `docs/epochs.md` has it. This model calls the shipping rule, `Rivalry`.
+//! Two histories that meet, as `docs/internals/epochs.md` has it. This model calls the shipping rule, `Rivalry`.
 //!
 //! Both go on from one backup of six hosts, of which five vote. Each may stop and start its members, remove those that
 //! are stopped, take in new hosts and lose its power. They may meet in any state.

@@ -1,5 +1,5 @@
 //! A log whose cluster goes back to a backup, after which folders of the undone history turn up: "Branches" in
-//! `docs/log.md`. It runs the shipping [`kelpie_log::ancestry`], and a registry of keeper sets for comparison.
+//! `docs/internals/log.md`. It runs the shipping [`kelpie_log::ancestry`], and a registry of keeper sets for comparison.
 //!
 //! A run has three stages: before the backup, the history that is undone, and the real one. Sets have five seats
 //! and quorums three. There is one writer at a time and a keeper's records have no holes, since the

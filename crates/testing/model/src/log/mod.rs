@@ -1,4 +1,4 @@
-//! The log of `docs/log.md`: holes, takeover, moves, marks, retirement, full and forgetful keepers, together.
+//! The log of `docs/internals/log.md`: holes, takeover, moves, marks, retirement, full and forgetful keepers, together.
 //!
 //! A [`Scenario`] is a series of *acts*. The writers of an act run side by side, their steps interleaved
 //! in every way, and at any moment they may all die and the next act begin. After the last comes the

@@ -1,4 +1,4 @@
-//! One object of `docs/objects.md`: write-back, checkpoints, Retain, fetches and the dropping of surplus.
+//! One object of `docs/internals/objects.md`: write-back, checkpoints, Retain, fetches and the dropping of surplus.
 //!
 //! Every merge and every Retain that was ever sent can reach any holder, at any time and any number of
 //! times. That covers stale gateways, stand-ins and patches without naming them. The gateway keeps nothing

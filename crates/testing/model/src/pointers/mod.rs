@@ -1,4 +1,4 @@
-//! A log that follows its gateway, and the pointers that lead to it: "Where a log lives" in `docs/log.md`.
+//! A log that follows its gateway, and the pointers that lead to it: "Where a log lives" in `docs/internals/log.md`.
 //!
 //! The [`log`](crate::log) model shows that a takeover is right if it starts from a set that still commits.
 //! This one leaves records out, and asks whether a successor can be led to a set that was left, and whether it

@@ -1,4 +1,4 @@
-//! One read at a writer that is being replaced, as "Reads" in `docs/log.md` has it.
+//! One read at a writer that is being replaced, as "Reads" in `docs/internals/log.md` has it.
 //!
 //! There is no clock: any step may be put off for any length of time. A read is stale if it arrived after
 //! the successor had saved a write, and it is then never to be answered.

@@ -1,4 +1,4 @@
-//! Who may use a reserved disk, as `docs/reservations.md` has it.
+//! Who may use a reserved disk, as `docs/internals/reservations.md` has it.
 //!
 //! | For                                               | See       |
 //! |---------------------------------------------------|-----------|

@@ -1,4 +1,4 @@
-//! One block of a salvaged disk, as "After a salvage" in `docs/objects.md` has it. It runs the store's own rules.
+//! One block of a salvaged disk, as "After a salvage" in `docs/internals/objects.md` has it. It runs the store's own rules.
 //!
 //! Two homes and a surplus node each begin with any of the write-backs, those of the lost records among them, and with
 //! or without the freeing that followed. So each may as well be a host or a drive that returns. The salvaged disk then

@@ -1,4 +1,4 @@
-//! Staged writes to one slot of two blocks, as "Staged writes" in `docs/objects.md` has them.
+//! Staged writes to one slot of two blocks, as "Staged writes" in `docs/internals/objects.md` has them.
 //!
 //! Nothing is destroyed here. Instead every block that is needed must be within a successor's reach on
 //! three holders in every state, so any two could go at any moment, and the gateway with them.

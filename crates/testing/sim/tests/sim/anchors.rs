@@ -71,7 +71,7 @@ async fn expect_wait(cluster: &Cluster) {
     }
 }
 
-/// What the runbook gives for a restore of volumes.
+/// What the manual gives for a restore of volumes.
 async fn confirm_and_accept_loss(cluster: &Cluster) {
     expect_wait(cluster).await;
     assert!(cluster.server(0).is_confirmation_advised().await);

@@ -59,7 +59,7 @@ pub(crate) fn ids_to_give_up(view: &View, names: &[String]) -> Result<Vec<NodeId
     names.iter().filter(|&name| !view.given_up.contains(name)).map(|name| id_of(view, name)).collect()
 }
 
-/// "The rule of a tenth" in `docs/epochs.md`. A host that is out isn't waited for by those that are given up, and nor
+/// "The rule of a tenth" in `docs/internals/epochs.md`. A host that is out isn't waited for by those that are given up, and nor
 /// is one that has such a node to answer for it.
 fn check_enough_survive(view: &View, lost: &[NodeId]) -> Result<(), Refusal> {
     let mut survivors = view.counted_hosts();

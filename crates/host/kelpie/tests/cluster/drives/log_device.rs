@@ -50,7 +50,7 @@ impl Rig {
     }
 }
 
-/// The steps are those of "A dead log device" in the runbook.
+/// The steps are those of "A dead log device" in the manual.
 fn dies_and_is_replaced(engine: &'static str) {
     let (mut rig, image) = Rig::start(engine, "15s");
     let export = rig.cluster.attach("vm", VICTIM, "");

@@ -1,6 +1,6 @@
 //! Requests that are small to send, and were once costly to serve, to fold or to replay.
 //!
-//! Each must succeed, unless its guest has queued more than the cluster can do in 25 s, as docs/bounds.md says.
+//! Each must succeed, unless its guest has queued more than the cluster can do in 25 s, as docs/internals/bounds.md says.
 
 use std::io::{Read, Write};
 use std::os::unix::net::UnixStream;

@@ -28,7 +28,7 @@ use crate::harness::*;
 
 const GIB: usize = 1 << 30;
 const DISK_SIZE: usize = 100 * GIB;
-/// The harness's cache, and what docs/bounds.md allows beyond it.
+/// The harness's cache, and what docs/internals/bounds.md allows beyond it.
 const MEMORY_MAX: usize = (16 + 512) * MIB;
 /// A round is many requests, and some of its calls have no limit of their own.
 const ROUND_MAX: Duration = GIVE_UP.saturating_mul(3);

@@ -1,4 +1,4 @@
-//! The account of harm done, which keeps the faults within what `docs/promises.md` promises to bear.
+//! The account of harm done, which keeps the faults within what `docs/internals/audit.md` promises to bear.
 //!
 //! A folder that is emptied, damaged or rolled back is one loss. Silence, of any kind and length, is none.
 

@@ -158,7 +158,7 @@ impl Nemesis {
         }
     }
 
-    /// Does what the runbook says about the node's drives, in the background.
+    /// Does what the manual says about the node's drives, in the background.
     pub(super) fn tend_drives(&self, index: usize) {
         let cluster = self.cluster.clone();
         let Some(server) = cluster.try_server(index).filter(|_| cluster.layout.drives > 0) else { return };

@@ -1,4 +1,4 @@
-//! Faults, right up to the limits of `docs/promises.md` and never past them.
+//! Faults, right up to the limits of `docs/internals/audit.md` and never past them.
 //!
 //! An **episode** is a few faults that overlap, a wait, and their undoing. Health is awaited after only
 //! some episodes, so the next often strikes a cluster that is still recovering.
