@@ -4,7 +4,7 @@ Status: open.
 
 Harm: stop.
 
-Known issue: If rollbacks of whole hosts, with their anchors, leave fewer than three hosts that know of a node's removal, and the rest were rebooted, agreement and the disks of those hosts wait for `kelpie cluster confirm-history`, even with five voters. `status` says so, and nothing is lost.
+Known issue: **Restoring or rolling back hosts.** If hosts are rolled back with their anchors so that fewer than three know of a node's removal, and those few have rebooted, their disks and all changes of membership wait, even with five voters. Nothing is lost. Run `kelpie cluster confirm-history`, as `status` advises.
 
 ## How it showed
 

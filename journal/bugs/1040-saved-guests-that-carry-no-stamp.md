@@ -4,7 +4,7 @@ Status: partly fixed.
 
 Harm: data.
 
-Known issue: A guest's old memory that is restored by hand, where no server can see it, runs over newer or different data. With no hook, that is any NBD guest, and a suspended one that is `--machine other` or has a disk at a new path. Under libvirt too, it is a guest that wakes from hibernation, one with a false `unchanged`, and some PCs that a relay of 0.3.0 saved while they were suspended. Use libvirt's hook and vhost-user, or discard saved memory before anything else uses its disk.
+Known issue: If a VM resumes from saved memory after its disk has changed, the guest's stale cache can corrupt the disk. Kelpie refuses most such restores, but can't see these. Without libvirt's hook: any NBD guest, and a suspended guest that is `--machine other` or has a disk at a new path. Even with the hook: a guest that wakes from hibernation, one whose disks were wrongly marked `unchanged`, and some PCs that were saved while suspended and still had a vhost-user relay of 0.3.0. Use the hook and vhost-user, or discard the saved memory before anything else uses the disk.
 
 ## How it showed
 

@@ -4,7 +4,7 @@ Status: partly fixed.
 
 Harm: stop.
 
-Known issue: After a power cut of many hosts that are short of CPU, the disks of the few that own the catalog's shards can take over a minute to return.
+Known issue: **Power cuts.** After a power cut of many hosts that are short of CPU, disks on the few hosts that also serve the catalog can take over a minute to return. They return by themselves.
 
 ## How it showed
 

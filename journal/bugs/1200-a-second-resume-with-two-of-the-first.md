@@ -4,7 +4,7 @@ Status: open.
 
 Harm: stop.
 
-Known issue: If a cluster has resumed without some hosts, and after another power cut only two of the hosts that went on are running, those that were away don't join them. Start a third, or run `kelpie cluster confirm-history` on one of the two, and then `cluster resume`.
+Known issue: **Power cuts.** If a cluster was resumed without some hosts, and after a second power cut only two of the resumed hosts are running, the hosts that had been away don't join them. Start a third of the resumed hosts. Or run `kelpie cluster confirm-history` on one of the two, and then `cluster resume`.
 
 ## How it showed
 

@@ -4,7 +4,7 @@ Status: open.
 
 Harm: stop.
 
-Known issue: A removed host that starts after a power cut, while only two members have kept their folders, serves nothing but doesn't exit by itself. The others wait for `kelpie cluster confirm-history`. Stop it and wipe it, and run that. Nothing is lost.
+Known issue: **Power cuts.** If a removed host starts after a power cut, while only two members still have their data directories, it serves nothing but doesn't exit, and the others wait. Nothing is lost. Stop and wipe it, and run `kelpie cluster confirm-history`.
 
 ## How it showed
 

@@ -4,7 +4,7 @@ Status: open.
 
 Harm: stop.
 
-Known issue: A cluster of three or four nodes that aren't `out` serves nothing after a power cut until you run `kelpie cluster confirm-voter`. The same follows when one of three, or two of four, are rebooted, emptied or restored. With `--trust-drives`, four nodes need no command after reboots and power cuts. Larger clusters need it if two voters are emptied and a third is rebooted.
+Known issue: **Power cuts.** With only three or four nodes that aren't `out`, nothing is served after a power cut, or after one host of three or two of four are rebooted, emptied or restored. A larger cluster stops in the same way if two voters are emptied and a third is rebooted. Run `kelpie cluster confirm-voter`. With `--trust-drives`, four nodes need no command after reboots and power cuts.
 
 ## How it showed
 

@@ -4,7 +4,7 @@ Status: open.
 
 Harm: stop.
 
-Known issue: On hosts that are badly short of CPU, requests can fail, and can be answered after more than 30 s. `--outage wait` should avoid the errors.
+Known issue: **Overload.** On hosts that are badly short of CPU, requests can fail, or be answered after more than 30 s. Keep cores free for the node. `--outage wait` should avoid the errors.
 
 ## How it showed
 

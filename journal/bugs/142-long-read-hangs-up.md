@@ -4,7 +4,7 @@ Status: partly fixed.
 
 Harm: error.
 
-Known issue: If a long read fails midway, and its client doesn't use structured replies, the gateway hangs up instead of answering with an error. That takes under 2 GiB free in `--data`, or a read of hundreds of MiB.
+Known issue: **Guests' requests.** If a long read fails midway, and the NBD client doesn't use structured replies, the gateway hangs up instead of returning an error. That takes under 2 GiB free in `--data`, or a read of hundreds of MiB. Keep 2 GiB free, or use structured replies.
 
 ## How it showed
 

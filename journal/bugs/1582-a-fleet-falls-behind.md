@@ -4,7 +4,7 @@ Status: partly fixed.
 
 Harm: error.
 
-Known issue: On overloaded drives the slowest writes wait about twice the mean, so some fail once that is about 15 s. `--outage wait` avoids the errors. A host whose network is seconds slower than the others' is marked down.
+Known issue: **Overload.** On overloaded drives the slowest writes wait about twice the mean, so some fail once the mean is about 15 s. A host whose network is seconds slower than the others' is also marked down. Reduce the load. `--outage wait` avoids the errors.
 
 ## How it showed
 

@@ -4,7 +4,7 @@ Status: open.
 
 Harm: stop.
 
-Known issue: After a resume, a folder of another history can make the absent hosts count as lost, and so can further faults in the seconds after an interrupted one, or while those hosts return. Disks then wait for `kelpie cluster accept-loss`.
+Known issue: **Power cuts.** After `cluster resume`, the absent hosts can be counted as lost, and disks then stop. That takes a host that turns up with a data directory from another history, such as a test restore's, or a further fault in the seconds after an interrupted resume or while the absent hosts return. Run `kelpie cluster accept-loss`, which previews what is at stake.
 
 [Bug 1560](1560-a-loss-after-an-interrupted-resume.md) met the same stop in the simulator.
 

@@ -4,7 +4,7 @@ Status: partly fixed.
 
 Harm: stop.
 
-Known issue: Taking a disk from a dead gateway takes 5 s and up to about 50 round trips. So it can miss the promised 5 s while most calls between nodes take over 20 ms.
+Known issue: **Overload.** While most calls between nodes take over 20 ms, taking a disk over from a dead gateway can miss the promised 5 s: it takes 5 s plus up to about 50 round trips. Allow for that in failover timeouts.
 
 ## How it showed
 

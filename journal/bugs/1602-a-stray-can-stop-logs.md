@@ -4,7 +4,7 @@ Status: open.
 
 Harm: stop.
 
-Known issue: If a backup was started as a drill without all its voters, and one of that drill's folders later starts in the real cluster, the disks whose logs it has can stop. `status` names the host. Empty it, and they go on.
+Known issue: **Restoring or rolling back hosts.** If a backup of the cluster was started as a test without all its voters, and one of that test's data directories later starts in the real cluster, the disks whose logs it has can stop. Empty the host that `status` names, and they go on.
 
 ## How it showed
 

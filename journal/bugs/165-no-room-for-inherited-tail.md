@@ -4,7 +4,7 @@ Status: partly fixed.
 
 Harm: stop.
 
-Known issue: If a disk's gateway and one of its keepers die in the middle of a burst of writes, and fewer than three hosts have room for that burst, the disk can't be opened or deleted until that host is back or room is made. Nothing is lost.
+Known issue: **Full drives.** If a disk's gateway and one of its keepers die during a burst of writes, and fewer than three hosts have room for that burst, the disk can't be opened or deleted. Nothing is lost. Bring that host back, or make room.
 
 ## How it showed
 

@@ -4,7 +4,7 @@ Status: partly fixed.
 
 Harm: stop.
 
-Known issue: While drives are too full for a disk's write-back, each connection leaves records in its log. After 65,536 of those it can't be opened until room is made. If the keepers' drives are full too, that comes after some thousands, and stops the opening of their other disks; deletes have a reserve beyond it.
+Known issue: **Full drives.** While drives are too full for a disk's write-back, each connection adds records to the disk's log, and after 65,536 of them the disk can't be opened. If its keepers' drives are full too, that takes only some thousands, and their other disks can't be opened either. Make room. Deletes have a reserve of their own for that.
 
 ## How it showed
 

@@ -4,7 +4,7 @@ Status: partly fixed.
 
 Harm: stop.
 
-Known issue: A power cut that leaves keepers' sectors unreadable still stops disks until `cluster accept-loss --yes` if a host is also emptied, or if it interrupts a resume or a start with `--trust-drives`.
+Known issue: **Power cuts.** If a power cut leaves unreadable sectors in keepers' logs, disks can stop. That also takes an emptied host, or a cut that interrupts a resume or a start with `--trust-drives`. Run `kelpie cluster accept-loss` to see what is at stake, and then add `--yes`.
 
 ## How it showed
 

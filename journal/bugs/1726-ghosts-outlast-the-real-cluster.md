@@ -4,7 +4,7 @@ Status: partly fixed.
 
 Harm: stop.
 
-Known issue: A drill on the real network that has three hosts of its own, or copies of three absent members, can stop a cluster that has lost power since, and so can three ghosts while half its hosts are down. Stop those, and run `kelpie cluster confirm-history`.
+Known issue: **Restoring or rolling back hosts.** Nodes on copies of the cluster's data directories can stop the real cluster. A test restore on the real network does that if it has three hosts of its own, or copies of three absent members, and the real cluster has lost power since. So do three hosts that start on old data directories while half of the real hosts are down. Stop those nodes, and run `kelpie cluster confirm-history`.
 
 ## How it showed
 

@@ -4,7 +4,7 @@ Status: partly fixed.
 
 Harm: data.
 
-Known issue: A VM over NBD isn't told if a tool uses its own way in while it is disconnected, and its guest may undo the tool's writes. That takes the secret name of a part with no socket, or of one that 0.3.0 attached, or else the VM's own socket at a node in a container. Give tools only URLs.
+Known issue: If a tool connects with an NBD VM's own export name or socket while that VM is disconnected, the VM isn't told, and its guest may undo the tool's writes. This can happen if the disk was attached without a socket, was attached by 0.3.0, or has its socket at a node that runs in a container. Give tools only URLs from `kelpie disk url`.
 
 ## How it showed
 

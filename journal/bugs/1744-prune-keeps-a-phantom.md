@@ -4,7 +4,7 @@ Status: partly fixed.
 
 Harm: report.
 
-Known issue: A backup that `prune --unfinished` gives up just as it writes its manifest, and that is then killed, is listed though it never succeeded. `verify` names it, and `--keep` doesn't count it and deletes it in time.
+Known issue: If `prune --unfinished` gives a backup up just as it writes its manifest, and the backup is then killed, it is listed though it never succeeded. `backup verify` names it. `prune --keep` doesn't count it, and deletes it in time.
 
 ## How it showed
 

@@ -4,7 +4,7 @@ Status: partly fixed.
 
 Harm: error.
 
-Known issue: A vhost-user guest that isn't a PC gets only errors if its first write fails in an outage and it is saved or migrated before that ends. Boot it again.
+Known issue: **Running, saving and migrating VMs.** If the first write of a vhost-user guest that isn't a PC fails in an outage, and the guest is saved or migrated before the outage ends, it gets only errors afterwards. Boot it again.
 
 ## How it showed
 

@@ -4,7 +4,7 @@ Status: partly fixed.
 
 Harm: error.
 
-Known issue: A vhost-user guest that isn't a PC isn't told that its disk grew while it was saved. Grow it a little more.
+Known issue: **Running, saving and migrating VMs.** If a disk grows while its vhost-user guest is saved, and the guest isn't a PC, it keeps seeing the old size. Grow the disk a little more.
 
 ## How it showed
 

@@ -4,7 +4,7 @@ Status: partly fixed.
 
 Harm: error.
 
-Known issue: A token or a saved certificate outlasts only 90 changes of the secret. Make it again before then.
+Known issue: **Access.** A token or a saved certificate stops working after 90 changes of the cluster's secret. Make it again before then.
 
 ## How it showed
 

@@ -4,7 +4,7 @@ Status: partly fixed.
 
 Harm: stop.
 
-Known issue: With thousands of guests that write at once, a node can still exceed its bound on memory, by up to 128 KiB for each. Allow for that in any limit on its memory.
+Known issue: **Memory.** With thousands of guests writing at once, a node can exceed its memory bound by up to 128 KiB for each. Allow for that in any limit on its memory.
 
 ## How it showed
 

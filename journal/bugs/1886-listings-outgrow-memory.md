@@ -4,7 +4,7 @@ Status: partly fixed.
 
 Harm: stop.
 
-Known issue: Each log that a node keeps takes about 2.6 KB that its bound on memory doesn't allow for. That matters only with over 100,000 disks on a handful of hosts.
+Known issue: **Memory.** With over 100,000 disks on a handful of hosts, a node can exceed its memory bound, by about 2.6 KB for each log that it keeps. Allow for that in any limit on its memory.
 
 ## How it showed
 

@@ -4,7 +4,7 @@ Status: open.
 
 Harm: stop.
 
-Known issue: `backup` and `mirror` take about 56 bytes of memory for each changed range, which can be gigabytes for a huge, fragmented disk; run those on a host without guests.
+Known issue: **Memory.** `backup` and `mirror` take about 56 bytes of memory for each changed range, which can be gigabytes for a huge, fragmented disk. Run those jobs on a host without guests.
 
 ## How it showed
 

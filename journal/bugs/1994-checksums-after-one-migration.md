@@ -4,7 +4,7 @@ Status: open.
 
 Harm: data.
 
-Known issue: One emulated vhost-user guest failed its own checksums after a migration, once in 427, for no known reason. QEMU 7.2's emulator has also lost a page with no Kelpie. In 290 more migrations, and over 1,100 with the emulated CPU halted, every page was compared, and none was wrong. No test repeats it.
+Known issue: Once in 427 live migrations, an emulated vhost-user guest failed its own checksums afterwards. The cause is unknown, so there is no workaround. QEMU 7.2's emulator has also lost a page without Kelpie. Every page of memory was right in 290 more migrations, and in over 1,100 with the emulated CPU halted. No test repeats it.
 
 ## How it showed
 

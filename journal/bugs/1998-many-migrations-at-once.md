@@ -4,7 +4,7 @@ Status: partly fixed.
 
 Harm: error.
 
-Known issue: Of 20 or more `virsh migrate --p2p` from one host at once, some fail, and their VMs run on. Repeat those, or raise libvirtd's `max_workers`.
+Known issue: **Running, saving and migrating VMs.** If 20 or more `virsh migrate --p2p` run from one host at once, some fail, and their VMs run on at the source. Repeat those, or raise libvirtd's `max_workers`.
 
 ## How it showed
 

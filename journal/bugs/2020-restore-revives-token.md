@@ -4,7 +4,7 @@ Status: partly fixed.
 
 Harm: security.
 
-Known issue: A cluster whose hosts go back whole, anchors included, or to folders of format 11, may take a token that was revoked since. One that goes back with its old secret's files takes that secret again. After such a restore, check `kelpie token list`, and revoke or change again.
+Known issue: If the hosts are rolled back together with their anchors, or to data directories of format 11, a token that was revoked since may work again. If the old secret's files are restored too, so does the old secret. After such a restore, check `kelpie token list`, revoke those tokens again, and change the secret again.
 
 ## How it showed
 

@@ -4,7 +4,7 @@ Status: partly fixed.
 
 Harm: security.
 
-Known issue: If a node is given a plain NBD address beyond loopback, a URL on a tool's command line can be used by the other users of the tool's host. So can it by those who may open the node's Unix socket. Use `--nbd-tls-psk`, or mount `/proc` with `hidepid`. The defaults of the package and of `kelpie up` are safe.
+Known issue: If you give a node a plain NBD address beyond loopback, other users of a client's host can read a disk's URL from a tool's command line and use it. So can users who may open the node's Unix socket. Use `--nbd-tls-psk`, or mount `/proc` with `hidepid`. The defaults of the package and of `kelpie up` are safe.
 
 ## How it showed
 

@@ -4,7 +4,7 @@ Status: partly fixed.
 
 Harm: data.
 
-Known issue: A raw file that was cut short before its import, or before it was compressed, becomes a smaller disk if it begins with no partition table or known superblock. The disk has every byte that the file has. Give `--size`.
+Known issue: If a raw image was truncated before it was imported or compressed, and begins with no partition table or known superblock, it is imported as a smaller disk with no error. Give the expected size with `--size`.
 
 ## How it showed
 

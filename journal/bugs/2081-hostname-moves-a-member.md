@@ -4,7 +4,7 @@ Status: partly fixed.
 
 Harm: stop.
 
-Known issue: Nodes that advertise DNS names and have no `host` count as one host if their machines boot under one hostname, and writes stop below three hosts. Set `host`.
+Known issue: **Hosts and drives.** If nodes advertise DNS names, have no `host` setting, and boot under one hostname, they count as one host, and writes stop if that leaves fewer than three. Set `host` on each.
 
 ## How it showed
 

@@ -4,7 +4,7 @@ Status: partly fixed.
 
 Harm: stop.
 
-Known issue: While a disk's log is being moved off full keepers, the loss of two hosts that it is going to can stop the disk until room is made on the full ones. So can a reboot of one, if the disk's gateway died in a burst of writes.
+Known issue: **Full drives.** While a disk's log is moving off full keepers, the disk can stop if two of the hosts that it is moving to are lost. One reboot is enough if the disk's gateway died during a burst of writes. Make room on the full hosts.
 
 ## How it showed
 

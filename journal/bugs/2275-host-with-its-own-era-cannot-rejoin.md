@@ -4,7 +4,7 @@ Status: open.
 
 Harm: stop.
 
-Known issue: After a restore, `--rejoin` doesn't let in a host whose folder has been through a power cut since the backup. Put back its backup of the right time, or empty it.
+Known issue: **Restoring or rolling back hosts.** After a restore, `--rejoin` refuses a host whose data directory has been through a power cut since the backup. Put back that host's backup from the right time, or empty it.
 
 ## How it showed
 

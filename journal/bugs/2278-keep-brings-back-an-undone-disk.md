@@ -4,7 +4,7 @@ Status: open.
 
 Harm: report.
 
-Known issue: If a host was left out of a restore, `accept-loss --keep` of the others lists disks that only it had as `recovered-…`, with their data lost, and health isn't `ok`. Three later folders that are kept do the same. Delete those disks, or empty such hosts instead.
+Known issue: If a host was left out of a restore, `accept-loss --keep` of the others lists disks that only it had as `recovered-…`, with their data lost, and health isn't `ok`. Keeping three later data directories does the same. Delete those disks, or empty such hosts instead.
 
 ## How it showed
 

@@ -4,7 +4,7 @@ Status: open.
 
 Harm: stop.
 
-Known issue: If every node is stopped under load, and three or more folders are then moved by copying, busy disks can have "two histories". Run `kelpie cluster accept-loss --keep` with both sides, which loses no write, or move two folders at a time.
+Known issue: **Restoring or rolling back hosts.** If every node is stopped under load, and three or more data directories are then moved by copying, busy disks can stop with "two histories". Run `kelpie cluster accept-loss --keep` with the nodes of both sides, which loses no write. To avoid it, move two at a time.
 
 ## How it showed
 

@@ -4,7 +4,7 @@ Status: partly fixed.
 
 Harm: stop.
 
-Known issue: While drives are full, a migration's destination can't read a block for as long as the source's write to it waits, and can fail with it.
+Known issue: **Full drives.** While drives are full, a migration's destination can't read a block that the source is waiting to write, and the read can fail with that write. Make room before you migrate.
 
 ## How it showed
 

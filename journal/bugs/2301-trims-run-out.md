@@ -4,7 +4,7 @@ Status: open.
 
 Harm: stop.
 
-Known issue: While a disk's write-back has no room, its trims fail after 6,000 to 44,000, and on full keepers those of other such disks count too. Trim in large pieces, or delete a snapshot or a disk.
+Known issue: **Full drives.** While drives are too full for a disk's write-back, its trims start to fail after 6,000 to 44,000 of them. If its keepers are full too, trims of other such disks count as well. Trim in large pieces, or delete a snapshot or a disk.
 
 ## How it showed
 

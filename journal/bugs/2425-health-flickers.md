@@ -4,7 +4,7 @@ Status: partly fixed.
 
 Harm: report.
 
-Known issue: Health can be `degraded`, with "keeper seats wait", while disks are created or change gateways slowly or without a pause. Ask again, or use `kelpie recovery watch`.
+Known issue: While disks are created or change gateways, slowly or without a pause, health can be `degraded` with "keeper seats wait" though nothing is wrong. Ask again, or use `kelpie recovery watch`.
 
 ## How it showed
 

@@ -4,7 +4,7 @@ Status: open.
 
 Harm: report.
 
-Known issue: While drives are too full for a disk's write-back, and three hosts have restarted or been lost since health was `ok`, `member remove` can list that disk for blocks that it has trimmed. Make room first.
+Known issue: While drives are too full for a disk's write-back, and three hosts have restarted or been lost since health was `ok`, `member remove` can list that disk as at risk for blocks that it has trimmed. Make room first.
 
 ## How it showed
 

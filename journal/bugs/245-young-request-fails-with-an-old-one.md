@@ -4,7 +4,7 @@ Status: partly fixed.
 
 Harm: error.
 
-Known issue: For up to 3.5 s after a request on a stalled connection has timed out, new ones can fail too, although a slow disk would have served them.
+Known issue: **Guests' requests.** For up to 3.5 s after a request times out on a stalled NBD connection, new requests can fail too, although a slow disk would have served them. Repeat them, or use `--outage wait`.
 
 In full: if an NBD request times out, nothing else has succeeded on its connection for 25 s, and the client has sent 16 requests, or a flush that hasn't succeeded, since it last had all its answers, then for up to 3.5 s other requests can fail, although they are new and a slow disk would have served them.
 

@@ -4,7 +4,7 @@ Status: partly fixed.
 
 Harm: error.
 
-Known issue: If a client has a very long queue, and both its link and its disk are slow, its requests can go on failing for some 10 s after an outage.
+Known issue: **Guests' requests.** If an NBD client has a very long queue, and both its link and its disk are slow, its requests can go on failing for about 10 s after an outage. Use a shorter queue, or `--outage wait`.
 
 In full: if an NBD client keeps more queued than the node can spool, its link takes over a second to bring that, and the disk takes over a second for each request, then its requests can go on failing for some 10 s after an outage has ended.
 

@@ -4,7 +4,7 @@ Status: open.
 
 Harm: stop.
 
-Known issue: A vhost-user guest waits for as long as its node isn't running, even with `--outage fail`. If its relay is killed, it hangs until it is destroyed. No answered write is lost.
+Known issue: **Running, saving and migrating VMs.** While its node isn't running, a vhost-user guest waits without limit, even with `--outage fail`: start the node. If its relay process is killed, it hangs: destroy the VM, and boot it. No answered write is lost.
 
 ## How it showed
 

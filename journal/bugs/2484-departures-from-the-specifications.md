@@ -4,7 +4,7 @@ Status: open.
 
 Harm: error.
 
-Known issue: NBD's write-zeroes with `NO_HOLE` leaves a hole, so later writes there can still get `ENOSPC`. A stopping node sends no `ESHUTDOWN`, and vhost-user has no polling mode.
+Known issue: **Guests' requests.** Kelpie departs from the specifications. NBD's write-zeroes with `NO_HOLE` leaves a hole, so later writes there can still get `ENOSPC`. A stopping node sends no `ESHUTDOWN`, and vhost-user has no polling mode. Don't rely on preallocation to reserve space.
 
 ## How it showed
 

@@ -4,7 +4,7 @@ Status: open.
 
 Harm: error.
 
-Known issue: While three or more hosts are down that are over a third of all, none goes out after `--repair-after`. Start them, or `kelpie member remove` those that are gone.
+Known issue: **Hosts and drives.** While three or more hosts are down, and they are over a third of all hosts, none is marked `out` after `--repair-after`, so their data isn't re-copied. Start them, or `kelpie member remove` those that are gone.
 
 ## How it showed
 

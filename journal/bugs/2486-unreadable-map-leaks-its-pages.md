@@ -4,7 +4,7 @@ Status: open.
 
 Harm: error.
 
-Known issue: If both mirrors of a page of a copy's block map are unreadable, the copy is repaired, but its old space stays in use until that drive is emptied.
+Known issue: **Hosts and drives.** If both on-drive copies of a page of an object's block map are unreadable, the object is repaired, but its old space stays in use. That is at most one object's worth, and emptying the drive frees it.
 
 ## How it showed
 

@@ -4,7 +4,7 @@ Status: partly fixed.
 
 Harm: security.
 
-Known issue: A revoked token's transfer or NBD connection that is already open stays open at a node that is cut off, until that hears of the revocation, and the token can read that node's counters of disks. Before `cluster upgrade`, such a node takes its new calls too. After a revocation, stop any node that `status` shows as down.
+Known issue: If a node is cut off when you revoke a token, that token's open transfers and NBD connections stay open there until the node hears of it, and the token can still read that node's disk counters. Before `cluster upgrade`, such a node also accepts new calls with it. After a revocation, stop any node that `status` shows as down.
 
 ## How it showed
 

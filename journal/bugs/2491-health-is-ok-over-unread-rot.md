@@ -4,7 +4,7 @@ Status: open.
 
 Harm: report.
 
-Known issue: Health is `ok` over a block that has rotted, until a guest, the scrubber or `kelpie check` reads that copy. By default that can take 14 days.
+Known issue: Health stays `ok` over a silently corrupted block until a guest, the scrubber or `kelpie check` reads that copy. By default that can take 14 days. Run `kelpie check` to be sure sooner.
 
 ## How it showed
 

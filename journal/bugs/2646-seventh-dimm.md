@@ -4,7 +4,7 @@ Status: open.
 
 Harm: stop.
 
-Known issue: A `pc` machine with no display and a vhost-user disk accepts a seventh DIMM while it runs, and then can't be migrated, or restored from a save. Keep to six DIMMs.
+Known issue: **Running, saving and migrating VMs.** A `pc` machine with no display and a vhost-user disk accepts a seventh hot-plugged DIMM, and then can't be migrated or restored from a save. Keep to six DIMMs.
 
 ## How it showed
 

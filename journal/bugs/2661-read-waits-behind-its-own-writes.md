@@ -4,7 +4,7 @@ Status: open.
 
 Harm: stop.
 
-Known issue: While drives are full and over 8 MiB of a client's writes wait for room, its reads wait too: for about 25 s, or over NBD with `--outage wait` until room is made. Only vhost-user with `--outage wait` lets them pass.
+Known issue: **Full drives.** While drives are full and over 8 MiB of a client's writes wait for room, its reads wait too: for about 25 s, or over NBD with `--outage wait` until there is room. Make room. Only vhost-user with `--outage wait` lets such reads pass.
 
 ## How it showed
 

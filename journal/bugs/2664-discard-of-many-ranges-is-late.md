@@ -4,7 +4,7 @@ Status: partly fixed.
 
 Harm: stop.
 
-Known issue: A vhost-user guest that booted under 0.2.0 can wait over 30 s for a discard of many ranges, if each write takes a second. Reboot it.
+Known issue: **Running, saving and migrating VMs.** If a vhost-user guest was booted under 0.2.0, and each write takes a second, a discard of many ranges can wait over 30 s. Reboot the guest.
 
 ## How it showed
 

@@ -4,7 +4,7 @@ Status: open.
 
 Harm: stop.
 
-Known issue: Once three of its keepers have rebooted, a disk waits for every one of its keepers and homes, which are up to ten hosts, and for every host if one of its keepers has also lost its folder. Bring them back, or run `kelpie cluster resume`. With `--trust-drives`, only what lacks two keepers waits, unless over a tenth of the hosts are away.
+Known issue: **Power cuts.** Once three of a disk's keepers have rebooted, as in a power cut, the disk waits for every host that keeps its log or is meant to, which is up to ten. If a keeper has also lost its data directory, it waits for every host. Start the missing hosts, or run `kelpie cluster resume`. With `--trust-drives` a disk waits only if two of its keepers, or over a tenth of all hosts, are missing.
 
 In full: after a power cut, or whenever fewer than three of a disk's keepers are running that haven't rebooted, the disk waits for every one of its keepers and homes, however large the cluster. If one of its keepers has also lost its folder, it waits for every host, even one that is `out`. Bring the hosts back, or run `kelpie cluster resume`, which removes nobody. With `--trust-drives`, only what lacks two keepers waits, unless over a tenth of the hosts are away. No data is lost.
 

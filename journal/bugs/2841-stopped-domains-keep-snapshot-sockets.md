@@ -4,7 +4,7 @@ Status: open.
 
 Harm: error.
 
-Known issue: libvirt's hook leaves a snapshot's socket open when its domain stops or leaves. Once a node has 1,024, a domain with a snapshot at a new path can't start or arrive there. Run `kelpie disk detach NAME@SNAP --node NODE`, as the refusal says.
+Known issue: **Running, saving and migrating VMs.** libvirt's hook leaves a snapshot's socket open when its domain stops or migrates away. Once a node has 1,024 of those, a domain with a snapshot at a new path can't start or arrive there. Run `kelpie disk detach NAME@SNAP --node NODE`, as the refusal says.
 
 ## How it showed
 

@@ -4,7 +4,7 @@ Status: open.
 
 Harm: error.
 
-Known issue: If the nodes' folders are restored to before a change of the secret, tokens and saved certificates from before that change stop working, though `kelpie token list` and `confirm-voter` still name the tokens. Revoke each, and create it again.
+Known issue: **Restoring or rolling back hosts.** If the data directories are restored to before a change of the secret, tokens and saved certificates from before that change stop working, though `kelpie token list` and `confirm-voter` still name the tokens. Revoke each, and create it again.
 
 ## How it showed
 

@@ -4,7 +4,7 @@ Status: open.
 
 Harm: data.
 
-Known issue: A host that goes back whole, with its anchor, can't tell. Three such hosts can serve old data unasked, and so can two beside hosts that had left; one that is left out of such a restore can bring undone writes back. A volume goes back whole in this sense if its snapshot is from the last second before a power cut, or from a time when its anchor wasn't being saved. Never restore an anchor with its folder, unless every host is restored or emptied.
+Known issue: If a host is rolled back together with its anchor, the files by which it would notice a rollback, it can't tell. Three such hosts can serve old data with no warning, and so can two beside hosts that had left the cluster. A host that is left out of such a restore can bring back writes that the restore undid. A rollback of the data volume alone also goes unseen if its snapshot is from the last second before a power cut, or from a time when the anchor wasn't being saved. Never restore an anchor with its data directory, unless you restore or empty every host.
 
 ## How it showed
 

@@ -4,7 +4,7 @@ Status: open.
 
 Harm: data.
 
-Known issue: Where Kelpie can't tell, it takes an operator's word, and a false one can undo saved writes. `cluster resume`, `confirm-voter` and `trust-drives` say that no host has gone back unseen, `anchor` that its folder is never restored with the data, `accept-loss` that the hosts which it names are gone, and `disk migrate --managed` that the source is ended and no storage is copied. Check before you give one.
+Known issue: Some commands and settings assert what Kelpie can't check, and saved writes can be lost if the assertion is false. `cluster resume`, `cluster confirm-voter` and `trust-drives` assert that no host has been rolled back unseen. `anchor` asserts that its directory is never restored with the data. `cluster accept-loss` asserts that the hosts it names are gone. `disk migrate --managed` asserts that the source VM will be ended and no storage is copied. Check that it is true before you use one.
 
 ## The words
 

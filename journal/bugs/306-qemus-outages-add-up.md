@@ -4,7 +4,7 @@ Status: partly fixed.
 
 Harm: error.
 
-Known issue: If a guest has 16 or more requests with QEMU's NBD driver, and outages follow each other closely, up to four count as one. A request can then fail before it has waited 25 s. `--outage wait` and vhost-user are not affected.
+Known issue: **Guests' requests.** If a guest keeps 16 or more requests in QEMU's NBD driver, up to four outages in quick succession count as one, and a request can fail before it has waited 25 s. Use `--outage wait` or vhost-user.
 
 In full: if a guest has 16 or more requests with QEMU's NBD driver in an outage, and the outage returns before that queue has thinned, had 256 answers or had 5 s of service, up to four outages count together. A request can then fail before it or any of them has lasted 25 s. A disk that answers only every 6.3 s or more counts as such outages. `--outage wait` and vhost-user are not affected.
 

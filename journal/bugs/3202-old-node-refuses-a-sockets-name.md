@@ -4,7 +4,7 @@ Status: open.
 
 Harm: error.
 
-Known issue: No node of 0.3.0 takes the export name that 0.4.0 prints for a part with a socket. An NBD VM that gives that name at its socket can't start on such a node, and gets errors if its node goes back to 0.3.0. Until `cluster upgrade`, give QEMU only the socket's path, as libvirt's domains do. No test repeats it.
+Known issue: **Running, saving and migrating VMs.** A node of 0.3.0 refuses the export name that 0.4.0 prints for a disk that is attached with a socket. An NBD VM that gives that name can't start on such a node, and gets errors if its node is downgraded. Until `cluster upgrade`, give QEMU only the socket's path, as libvirt's domains do. No test repeats it.
 
 ## How it showed
 

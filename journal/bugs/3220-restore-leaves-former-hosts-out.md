@@ -4,7 +4,7 @@ Status: open.
 
 Harm: stop.
 
-Known issue: If a whole cluster's folders are restored beside anchors that stayed, the backups of hosts that were removed since are refused. `accept-loss` then turns the blocks that only they have into errors, until each is started with `--rejoin`. Three hosts that were emptied since stop `confirm-voter` too. In either case, delete every anchor before the restore.
+Known issue: **Restoring or rolling back hosts.** If you restore every data directory and leave the anchors in place, the backups of hosts that were removed since are refused. `accept-loss` then turns blocks that only they have into errors, until you start each with `--rejoin`. If three hosts were emptied since, `confirm-voter` is refused too. In either case, delete every anchor before the restore.
 
 ## How it showed
 

@@ -4,7 +4,7 @@ Status: open.
 
 Harm: error.
 
-Known issue: After a restore beside anchors that stayed, a later folder is let in. If it has the log of a disk that the restore undid, health is `unavailable`, although every disk is served. `status` advises `accept-loss`, which brings that disk back as `recovered-ID-N`, with its undone writes. Empty that host instead.
+Known issue: **Restoring or rolling back hosts.** After a restore that left the anchors in place, a host with a later data directory is let in. If it has the log of a disk that the restore undid, health is `unavailable` although every disk is served. `status` advises `accept-loss`, but that brings the disk back as `recovered-ID-N`, with its undone writes. Empty that host instead.
 
 ## How it showed
 

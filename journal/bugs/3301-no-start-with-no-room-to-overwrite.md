@@ -4,7 +4,7 @@ Status: open.
 
 Harm: stop.
 
-Known issue: If another program takes the last byte of a ZFS, or of a btrfs with snapshots, its node can't start, and a running one stores nothing, not even a delete. Free some space there, and it goes on. Give `--data` a file system of its own.
+Known issue: **Full drives.** If another program takes the last free byte of a ZFS, or of a btrfs with snapshots, the node on it can't start, and a running one stores nothing, not even a delete. Free some space there. To avoid it, give `--data` a file system of its own.
 
 ## How it showed
 

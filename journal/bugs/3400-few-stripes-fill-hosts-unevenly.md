@@ -4,7 +4,7 @@ Status: open.
 
 Harm: error.
 
-Known issue: Hosts that hold only a disk or two each can be tens of points apart in fullness, so one may fill while others have room, as in a drain that was accepted. Cancel that drain, or add a host.
+Known issue: **Full drives.** If hosts have room for only a disk or two each, they can be tens of percentage points apart in fullness. One may then fill while others have room, even in a drain that was accepted. Cancel that drain, or add a host.
 
 ## How it showed
 

@@ -4,7 +4,7 @@ Status: open.
 
 Harm: error.
 
-Known issue: On Linux 6.12, a mapped disk's requests fail after 25 s if its node dies, or holds one of them for that long, in the moment in which the kernel changes the device's size. That holds with `--outage wait` too. The device then works again. Linux 6.1 has no such moment. No test repeats it.
+Known issue: **Guests' requests.** On Linux 6.12, if a node dies, or holds a request for 25 s, just as the kernel resizes a mapped device, that device's requests fail after 25 s, even with `--outage wait`. The device then works again. Linux 6.1 isn't affected. Grow mapped disks while the cluster is healthy. No test repeats it.
 
 ## How it showed
 

@@ -4,7 +4,7 @@ Status: open.
 
 Harm: error.
 
-Known issue: If one node runs on while the other hosts are restored, just after a change to the cluster, `kelpie cluster confirm-voter` can end with an unknown outcome. Run it again.
+Known issue: **Restoring or rolling back hosts.** If one node keeps running while the other hosts are restored, just after a change of membership, `kelpie cluster confirm-voter` can end with an unknown outcome. Run it again.
 
 ## How it showed
 

@@ -4,7 +4,7 @@ Status: open.
 
 Harm: stop.
 
-Known issue: A running node outlives the drive of `--data`, but can't start without it. If it is restarted then, its VMs wait until `data` is an empty folder on a working drive. No data is lost.
+Known issue: **Hosts and drives.** A running node survives the failure of the drive under `--data`, but can't start without it, so its VMs wait if it is restarted. No data is lost. Point `data` at an empty directory on a working drive.
 
 ## How it showed
 

@@ -4,7 +4,7 @@ Status: open.
 
 Harm: error.
 
-Known issue: With 40,000 disks, `kelpie check --quick` takes about four minutes, and health stays `degraded` after a power cut until a survey of them all has ended. No test repeats it.
+Known issue: **Commands and health.** With 40,000 disks, `kelpie check --quick` takes about four minutes, and after a power cut health stays `degraded` until every disk has been checked for missing objects. Allow for that in scripts that wait for `ok`. No test repeats it.
 
 ## How it showed
 

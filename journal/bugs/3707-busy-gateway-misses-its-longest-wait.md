@@ -4,7 +4,7 @@ Status: open.
 
 Harm: error.
 
-Known issue: A gateway that is offered three times what it can carry loses about 40% of its rate, and its longest wait can be just over ten times the mean. No test repeats it.
+Known issue: **Overload.** A gateway that is offered three times what it can carry loses about 40% of its throughput, and its longest wait can be just over ten times the mean. Cap busy disks with `kelpie disk limit`, or move VMs away. No test repeats it.
 
 ## How it showed
 

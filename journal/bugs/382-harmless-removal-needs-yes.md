@@ -4,7 +4,7 @@ Status: open.
 
 Harm: error.
 
-Known issue: `kelpie member remove` needs `--yes`, though nothing is at stake, if it leaves only one voter and that has just been rebooted, or if other voters have just started on copies of their folders.
+Known issue: **Commands and health.** `kelpie member remove` asks for `--yes`, though nothing is at stake, if the one voter that it leaves has just rebooted, or if other voters have just started on copies of their data directories. Check what the refusal names, and add `--yes`.
 
 In full: `kelpie member remove` needs `--yes`, though nothing is lost, if it leaves one voter and that has just been rebooted, as when one host of three returns from a power cut, or if it makes three with nodes that have just started on fresh copies of their folders. `status` says that the command may ask for that, and the refusal says what to check.
 

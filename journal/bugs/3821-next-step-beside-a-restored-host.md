@@ -4,7 +4,7 @@ Status: open.
 
 Harm: error.
 
-Known issue: After a power cut in which a host's folder has also gone back, the command that `status` names may not be enough. Look at `status` again. If it names a `member remove` that is refused because disks would lose three keepers, start a missing host, or preview `kelpie cluster accept-loss`.
+Known issue: **Power cuts.** After a power cut in which a host's data directory was also rolled back, the command that `status` names may not be enough. Look at `status` again. If it names a `member remove` that is refused because disks would lose three keepers, start a missing host, or preview `kelpie cluster accept-loss`.
 
 ## How it showed
 

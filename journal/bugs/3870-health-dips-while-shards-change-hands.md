@@ -4,7 +4,7 @@ Status: open.
 
 Harm: report.
 
-Known issue: About 2 s after a new cluster of 12 nodes or more first reports `ok`, it is `degraded` for a second or so, and says that catalog shards have no owner and some disks can't be looked up. They can be, and it passes by itself.
+Known issue: About 2 s after a new cluster of 12 nodes or more first reports `ok`, it is `degraded` for a second or so, and wrongly says that some disks can't be looked up because catalog shards have no owner. It passes by itself.
 
 ## How it showed
 

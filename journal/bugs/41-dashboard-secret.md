@@ -4,7 +4,7 @@ Status: partly fixed.
 
 Harm: stop.
 
-Known issue: While a node restarts, any user of its host can take one of its ports that is above 1023, as those of `kelpie up` are. That keeps it from starting. The package's ports are safe, unless you have kept an older `kelpie.toml`.
+Known issue: **Hosts and drives.** If a node uses a port above 1023, as those of `kelpie up` do, any user of its host can take the port during a restart, and the node then can't start. Use the package's ports, 340 to 342, and check that you haven't kept others from an older `kelpie.toml`.
 
 ## How it showed
 

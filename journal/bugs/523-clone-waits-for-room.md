@@ -4,7 +4,7 @@ Status: partly fixed.
 
 Harm: error.
 
-Known issue: A snapshot that was taken while the drives were too full for its disk's write-back can be read and backed up, but not cloned, compared with another, or sent to a mirror that has an earlier one, until room is made. The command waits for about 20 s, and is then refused with that reason.
+Known issue: **Full drives.** A snapshot that was taken while drives were too full for its disk's write-back can be read and backed up. It can't be cloned, compared with another, or sent to a mirror that has an earlier one: the command waits about 20 s, and is refused with that reason. Make room, and repeat it.
 
 ## How it showed
 

@@ -4,7 +4,7 @@ Status: partly fixed.
 
 Harm: error.
 
-Known issue: If a migrating disk's client is on TCP, and the other node keeps using the bytes of one of its stalled writes, the gateway may hang up on it after 10 s, or the write may time out. A QEMU with `reconnect-delay` repeats the write.
+Known issue: **Running, saving and migrating VMs.** During a migration, if the other node keeps using the bytes of a stalled write from an NBD client on TCP, the gateway may hang up on that client after 10 s, or the write may time out. Give QEMU `reconnect-delay`, so that it repeats the write.
 
 In full: if a migrating disk's NBD client is on TCP, and the other node keeps reading or writing the bytes that it writes while it gets no reply (in an outage, or with over four slow long writes at one node), the gateway hangs up on it after 10 s, or with `--outage fail` the write times out. So does such a write that takes over 25 s to arrive. No data is lost, and a QEMU with `reconnect-delay` repeats the write.
 

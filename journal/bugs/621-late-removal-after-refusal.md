@@ -4,7 +4,7 @@ Status: partly fixed.
 
 Harm: error.
 
-Known issue: A command on the cluster that exited 3 can still take effect for 30 s, if its repeat was refused while the voters couldn't agree, or was an `accept-loss` that named no node. Look at `kelpie member list` again after a minute.
+Known issue: **Commands and health.** A cluster command that exited 3 can still take effect for 30 s, if its repeat was refused while the voters couldn't agree, or was an `accept-loss` that named no node. Look at `kelpie member list` again after a minute.
 
 ## How it showed
 

@@ -4,7 +4,7 @@ Status: open.
 
 Harm: stop.
 
-Known issue: While one of five hosts is draining, the loss of two others stops disks, although three are up, and `drain --cancel` can't end that. Bring one of the two back. No data is lost.
+Known issue: **Hosts and drives.** If two hosts of five fail while a third is draining, disks stop although three hosts are up, and `drain --cancel` doesn't help. Nothing is lost. Bring one of the two back.
 
 ## How it showed
 

@@ -4,7 +4,7 @@ Status: partly fixed.
 
 Harm: stop.
 
-Known issue: While write-back has no room, a gateway keeps about 400 bytes for each waiting write of every disk that comes to it, whatever its `--cache-size`. That is up to 6 MiB a disk, so make room before you move hundreds of busy VMs to one host.
+Known issue: **Full drives.** While drives are too full for write-back, a node takes up to 6 MiB beyond its `--cache-size` for each disk that moves to it: about 400 bytes for each waiting write. Make room before you move hundreds of busy VMs to one host.
 
 ## How it showed
 

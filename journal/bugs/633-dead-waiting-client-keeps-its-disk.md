@@ -4,7 +4,7 @@ Status: partly fixed.
 
 Harm: stop.
 
-Known issue: If an NBD client with `--outage wait` dies on TCP with many writes waiting, it keeps its disk for about six minutes. Until then `disk detach` needs `--force`.
+Known issue: **Running, saving and migrating VMs.** If an NBD client on TCP with `--outage wait` dies with many writes waiting, it keeps its disk for about six minutes. Wait, or use `disk detach --force`.
 
 In full: if an NBD client with `--outage wait` dies on TCP with more writes waiting than its node reads ahead, as on full drives, it keeps its disk until those writes can go on or its host resets the connection, which takes Linux about six minutes. Until then `disk detach` needs `--force`. A reservation's socket is not affected.
 

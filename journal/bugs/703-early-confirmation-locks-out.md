@@ -4,7 +4,7 @@ Status: partly fixed.
 
 Harm: stop.
 
-Known issue: If a cluster is restored with its anchors from backups that were made host by host, and goes on before every host has started, hosts with later backups refuse to start, and disks may not open. Name them in `kelpie cluster accept-loss`, and start them with `--rejoin`.
+Known issue: **Restoring or rolling back hosts.** If a cluster is restored, anchors included, from backups that were made one host after another, and goes on before every host has started, the hosts with later backups refuse to start, and disks may not open. Name those hosts in `kelpie cluster accept-loss`, and start them with `--rejoin`.
 
 ## How it showed
 

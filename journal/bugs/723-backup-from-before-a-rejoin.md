@@ -4,7 +4,7 @@ Status: open.
 
 Harm: error.
 
-Known issue: A node that was removed and rejoined, and is then restored from a backup from before its removal, doesn't start with its usual command line. Start it once with `--rejoin`, as it says. Nothing is lost.
+Known issue: **Restoring or rolling back hosts.** If a node was removed and rejoined, and is then restored from a backup from before its removal, it doesn't start. Nothing is lost. Start it once with `--rejoin`, as its message says.
 
 ## How it showed
 

@@ -4,7 +4,7 @@ Status: partly fixed.
 
 Harm: error.
 
-Known issue: If `--data` has under 2 GiB free, or a client has over 512 MiB queued, two outages in quick succession count as one. A write can then fail before it has waited 25 s. On a link of under 1 Gbit/s, one outage of 17 s is enough.
+Known issue: **Guests' requests.** If `--data` has under 2 GiB free, or a client has over 512 MiB queued, two outages in quick succession count as one, and a write can fail before it has waited 25 s. On a link of under 1 Gbit/s, one outage of 17 s is enough. Keep 2 GiB free, or use `--outage wait`.
 
 In full: if a node's `--data` has under 2 GiB free, or an NBD queue is over 512 MiB, and an outage returns before that queue has been served, the two outages count together. A write can then fail before it or either outage has lasted 25 s. If such a queue comes over a link of under 1 Gbit/s, one outage of 17 s is enough.
 

@@ -4,7 +4,7 @@ Status: partly fixed.
 
 Harm: stop.
 
-Known issue: A request can be answered more than 30 s after it was queued, if the node couldn't see it for part of that time, because it was held inside QEMU, in a very long queue, or on a slow link.
+Known issue: **Overload.** If a request is held where the node can't see it (inside QEMU, in a very long queue, or on a slow link), it can be answered more than 30 s after the guest queued it. Allow for that in the guest's timeouts.
 
 In full: an NBD request can be answered more than 30 s after it was queued, if the node couldn't see it for part of that time: its link took 30 s to bring it, or over 10 s with no room to spool; or it was in a queue that kept moving, beyond the spool or inside QEMU; or QEMU held it back through lifts that served 256 others, or through four lifts; or QEMU held it back behind some 10,000 others.
 

@@ -4,7 +4,7 @@ Status: open.
 
 Harm: stop.
 
-Known issue: Under libvirt before 9.2, as on Debian 12, an NBD guest that is idle while its node restarts pauses at its next request, however much later that is, until `virsh resume`, and its first `virsh migrate` fails. Use vhost-user there, or migrate the VM away first.
+Known issue: **Running, saving and migrating VMs.** Under libvirt before 9.2, as on Debian 12, an NBD guest that is idle while its node restarts pauses at its next request, however much later that is. Its first `virsh migrate` also fails. Run `virsh resume`. To avoid it, use vhost-user, or migrate the VM away before the restart.
 
 ## How it showed
 

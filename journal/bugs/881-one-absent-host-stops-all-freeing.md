@@ -4,7 +4,7 @@ Status: open.
 
 Harm: stop.
 
-Known issue: While part of the catalog waits for a host after a power cut, no disk frees the blocks that it had before the cut, so overwrites take extra room. Bring the host back, or run `kelpie cluster resume`, as `status` advises. With `--trust-drives`, only what lacks two keepers waits, unless over a tenth of the hosts are away. Nothing is lost.
+Known issue: **Power cuts.** While part of the catalog waits for a host after a power cut, no disk frees blocks from before the cut, so overwrites take extra room. Nothing is lost. Start the host, or run `kelpie cluster resume`, as `status` advises. With `--trust-drives` that part waits only if two of its keepers, or over a tenth of all hosts, are missing.
 
 ## How it showed
 
