@@ -5,7 +5,7 @@
 Seven of the bugs that could lose data had one cause: a snapshot of a volume leaves no trace in the volume. They were [2](bugs/02-removed-voter-forks.md), [127](bugs/127-keeper-restored-long-ago.md), [130](bugs/130-removed-a-second-time.md), [136](bugs/136-five-voters-rolled-back-with-former-ones.md), [1728](bugs/1728-later-folder-is-taken-up.md), [2490](bugs/2490-resume-after-two-rollbacks.md) and [2801](bugs/2801-three-later-folders-complete-a-stranded-log.md).
 Each had had a guard, and each had a proof that the rest looked just like a power cut. The proofs all assumed that the folder is all that a host has.
 
-So the host now keeps a few files elsewhere: a copy of its membership record, a random stamp of each start, and a floor under its keeper's frames. [The fault model](../docs/fault-model.md#the-anchor) has the rules. They may accuse a folder, and never acquit one, so no quorum changed, and no message. That is why it works in format 11, beside 0.3.0.
+So the host now keeps a few files elsewhere: a copy of its membership record, a random stamp of each start, and a floor under its keeper's frames. [The fault model](../docs/internals/rollbacks.md#the-anchor) has the rules. They may accuse a folder, and never acquit one, so no quorum changed, and no message. That is why it works in format 11, beside 0.3.0.
 
 ## Options
 

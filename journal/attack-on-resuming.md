@@ -25,7 +25,7 @@ But a keeper's file that is behind its marker counts as damaged, which changes e
 - **`accept-loss --keep` needs every member to answer** (`forks.rs`, `history_of`), even one that is `out`. In a large fleet, some host would have to be removed first. That is a wait, and no loss.
 - **`Logs::remains` counts unproven keepers as whole, with no word.** One that was rolled back unseen, beside two absent ones, can hide a committed clone from the search. That function went with bug 1380's fix: only a shard's owner now answers the search, and it has passed a takeover.
 - **Pruning** (`backup/src/prune.rs`). If a backup is abandoned and collected, then writes its manifest and is killed, a name may be left with no record. Collections would then fail until it is removed. The writing side wasn't read.
-- No fault was seen in `inode`'s comparison of two snapshots, in `epoch/src/adoption.rs`, or in the proof under [An epoch that fewer than three hosts have](../docs/fault-model.md#an-epoch-that-fewer-than-three-hosts-have).
+- No fault was seen in `inode`'s comparison of two snapshots, in `epoch/src/adoption.rs`, or in the proof under [An epoch that fewer than three hosts have](../docs/internals/rollbacks.md#an-epoch-that-fewer-than-three-hosts-have).
   That proof shows only that the membership's records are the same in both histories. It doesn't rule out telling them apart by logs or stores.
 
 ## Not examined

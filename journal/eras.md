@@ -69,7 +69,7 @@ The cost in time wasn't measured.
 - **"Three of the era's voters" is enough of a rule.** It can't start: at first only the proposer has the era. Hence witnesses, which are told beforehand. Then the random tests stalled, in one seed of the first 52 with two of three witnesses emptied, and in another where the third voter was the asker's own successor. Any three members do as well against two strays, so non-voters are asked too.
 - **A drive that is ahead of its node should wait.** That kept out a dead host's drive in a cluster whose survivors were an epoch behind, and seven tests of salvages failed or hung. It now serves until its era turns out to have ended before it.
 - **A forced era ends the one before like any other.** The lost hosts nearly always have an epoch that the survivors missed, so their drives, with the last copies, were refused. A forced era takes those, but [not its survivors'](bugs/918-a-forced-era-serves-later-drives.md).
-- **Whoever hears of a newer era can wait quietly.** Then old folders that met one real host would have gone on beside it, where before they stopped. That would have widened [the ghosts' limit](../docs/fault-model.md#ghosts). So an unproven node that meets such an era answers nothing, and takes no operator's word while that host runs. That in turn stopped too much, until the era's [own members were counted](bugs/914-a-drills-folder-stops-a-rebooted-cluster.md).
+- **Whoever hears of a newer era can wait quietly.** Then old folders that met one real host would have gone on beside it, where before they stopped. That would have widened [the ghosts' limit](../docs/internals/rollbacks.md#ghosts). So an unproven node that meets such an era answers nothing, and takes no operator's word while that host runs. That in turn stopped too much, until the era's [own members were counted](bugs/914-a-drills-folder-stops-a-rebooted-cluster.md).
 
 ## What it costs
 

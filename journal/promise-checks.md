@@ -150,7 +150,7 @@ Since 24cffff3 the list has gained D26 to D28, R14 promises more, and X1 and X10
 |---|---|---|
 | [The runbook](../docs/recovering.md#going-on-without-missing-hosts) | After a resume, the missing hosts count among the two losses. | D20 and S13. Two probes emptied one and two hosts then, and lost nothing. |
 | [Bounds](../docs/internals/bounds.md#short-of-cpu) | In congestion a node counts as silent up to 20 s later. | S3's 5 s. Not tried. |
-| [The fault model](../docs/fault-model.md#two-histories-of-one-log) | A stray stops the logs of which it has another history. | [That a stray stops nobody else](../docs/internals/audit.md#restores). Not tried. |
+| [The fault model](../docs/internals/rollbacks.md#two-histories-of-one-log) | A stray stops the logs of which it has another history. | [That a stray stops nobody else](../docs/internals/audit.md#restores). Not tried. |
 
 ## Commits 580ceb4c and 188bf7fd
 

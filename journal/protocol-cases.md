@@ -38,7 +38,7 @@ latest. With a mark, a keeper also drops later records of an older author, which
    - **Weak.** No seat is silent, and no set has more than two that are lost or off the branch. Every one of the log's present homes has answered too,
      and so have the seats of the [three highest rosters](../docs/internals/log.md#choosing-a-branch) heard,
      and none of them knows a later epoch than the taker. If any seat is lost, or a set has fewer than three, [every member](../docs/internals/log.md#an-old-roster) of the cluster has.
-     The roster isn't [known to be old](../docs/internals/log.md#an-old-roster), and no set has three seats that are lost or [on copies](../docs/internals/epochs.md#folders-that-are-copies) that the epoch doesn't list yet.
+     The roster isn't [known to be old](../docs/internals/log.md#an-old-roster), and no set has three seats that are lost or [on copies](../docs/internals/epochs.md#data-directories-that-are-copies) that the epoch doesn't list yet.
      If it lists them, every member has answered. If three of a set are in incarnations that it doesn't list, three voters have. The answers come from
      three hosts at least, since two may have been rolled back together to an epoch that had no others. With
      [fewer than five voters](../docs/internals/epochs.md#three-or-four-voters), the epoch lists the present incarnations of those that answer: all of them, or all but one if the voters are four.

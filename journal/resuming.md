@@ -2,7 +2,7 @@
 
 ## The problem
 
-A rebooted keeper can't prove that it has forgotten nothing. With three acknowledgements of five, and two hosts that may have gone back unseen, [a recovery must hear all five](../docs/fault-model.md#waiting-after-a-power-cut), and the homes and voters too.
+A rebooted keeper can't prove that it has forgotten nothing. With three acknowledgements of five, and two hosts that may have gone back unseen, [a recovery must hear all five](../docs/internals/rollbacks.md#waiting-after-a-power-cut), and the homes and voters too.
 In a large fleet some host always misses a power cut. The only way on was to remove it for good ([bug 284](bugs/284-power-cut-waits-for-one-host.md)).
 
 ## The choice

@@ -12,7 +12,7 @@ It is the price of [bug 910](910-later-folder-before-the-era.md)'s fix. S13 prom
 
 ## Cause
 
-The host that remembers has the same records as a later folder that turns up after a restore. [The fault model](../../docs/fault-model.md#an-epoch-that-fewer-than-three-hosts-have) has the proof, and right data comes first.
+The host that remembers has the same records as a later folder that turns up after a restore. [The fault model](../../docs/internals/rollbacks.md#an-epoch-that-fewer-than-three-hosts-have) has the proof, and right data comes first.
 
 ## What was tried
 

@@ -23,7 +23,7 @@ These were only thought through:
 | Leave out all of its logs | Busy keepers' files often end in a torn frame, so most disks would wait again. |
 | Stamp each sector, to tell torn from rotted | It costs a copy of every byte, and a sector of zeros or rubbish still looks unwritten. |
 
-A frame of which both ends are destroyed leaves no sign: [the fault model](../../docs/fault-model.md#waiting-after-a-power-cut) has that limit.
+A frame of which both ends are destroyed leaves no sign: [the fault model](../../docs/internals/rollbacks.md#waiting-after-a-power-cut) has that limit.
 
 ## Tests
 

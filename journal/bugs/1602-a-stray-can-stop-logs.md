@@ -13,7 +13,7 @@ It is what the fix of [bug 916](916-a-drill-that-made-no-epoch.md) leaves. One s
 ## Cause
 
 Such a drill begins no era, so its folders aren't refused. Its logs did begin branches, and beside one of those the four real keepers look rolled back.
-[No rule can tell the two cases apart](../../docs/fault-model.md#two-histories-of-one-log).
+[No rule can tell the two cases apart](../../docs/internals/rollbacks.md#two-histories-of-one-log).
 
 ## What was tried
 

@@ -21,7 +21,7 @@ For that it must hear of them, so from format 11 it asks with a new call, `AskWi
 
 A start also gave up on a file with over 64 bad pages, and a frame can have 1,024. That many are now borne after the last good frame, if nothing that was sealed is missing. They are tried together, since each took over a second to prove.
 
-The cost is that three drives which each destroy the same answered last write [go unnoticed](../../docs/fault-model.md#the-same-last-write-lost-on-three-keepers).
+The cost is that three drives which each destroy the same answered last write [go unnoticed](../../docs/internals/rollbacks.md#the-same-last-write-lost-on-three-keepers).
 
 ## What is left
 

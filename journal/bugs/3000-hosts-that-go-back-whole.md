@@ -38,7 +38,7 @@ In the first three, one anchor that stayed is enough to stop them. Two hosts tha
 ## Why it stays
 
 Take two histories that are the same until the power fails at time T. In the first, the hosts are started again. Nothing is lost, so they must serve, with no operator. In the second, images are made at T, the cluster goes on, the power fails again, and the images are put back while whoever knows better is silent.
-Every bit on every drive of the running hosts is the same in both, memory is empty, and no answer may rest on a clock. So they do the same in both, and serving is stale in the second. [The fault model](../../docs/fault-model.md#ghosts) has the case with the fewest losses.
+Every bit on every drive of the running hosts is the same in both, memory is empty, and no answer may rest on a clock. So they do the same in both, and serving is stale in the second. [The fault model](../../docs/internals/rollbacks.md#ghosts) has the case with the fewest losses.
 
 Only a counter in hardware, or an operator's word after every power cut, would end it. A node asks for that word wherever images are easy to make.
 

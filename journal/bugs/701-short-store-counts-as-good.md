@@ -12,7 +12,7 @@ A store believes its log, and reads no block at its start. Recovery compares onl
 
 ## First fixes
 
-If a store's data files end before a page that isn't spare, or the node [starts on a copy](../../docs/internals/epochs.md#folders-that-are-copies) of its data directory, each such drive reads all its copies once (`drives/src/unread.rs`). Damage is marked, and so repaired.
+If a store's data files end before a page that isn't spare, or the node [starts on a copy](../../docs/internals/epochs.md#data-directories-that-are-copies) of its data directory, each such drive reads all its copies once (`drives/src/unread.rs`). Damage is marked, and so repaired.
 Health isn't `ok` until then. The doubt is saved in `seen-damage` before the drive serves, so it outlasts a restart.
 
 Each `--drive` has a sign of its own too: a file `drive-origin` that holds its own birth time, as a data directory's `origin` does. It is made afresh once the drive serves and any reading has ended, and then every ten minutes.

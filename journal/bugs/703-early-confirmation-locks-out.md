@@ -12,7 +12,7 @@ An attack on [bug 702](702-a-stray-stops-the-cluster.md#attack)'s fix found it, 
 
 ## Cause
 
-The [era](../eras.md) that the voters begin undoes every epoch after their backup. A host that was restored with them, from a later backup, has the very bits of one that wasn't restored, so the refusal is [a stated limit](../../docs/fault-model.md#late-hosts-after-a-restore).
+The [era](../eras.md) that the voters begin undoes every epoch after their backup. A host that was restored with them, from a later backup, has the very bits of one that wasn't restored, so the refusal is [a stated limit](../../docs/internals/rollbacks.md#backups-that-were-made-host-by-host).
 
 ## Fix
 

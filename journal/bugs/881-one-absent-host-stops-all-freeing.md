@@ -20,7 +20,7 @@ A branch may have lost the record of a clone's hold. So the disk frees nothing u
 
 ## What was tried
 
-A shard that didn't answer was read from the keepers that did. That [lost a clone's blocks](1380-a-clone-that-only-late-hosts-know.md), and was taken out again. [No rule can do both](../../docs/fault-model.md#freeing-after-a-power-cut).
+A shard that didn't answer was read from the keepers that did. That [lost a clone's blocks](1380-a-clone-that-only-late-hosts-know.md), and was taken out again. [No rule can do both](../../docs/internals/rollbacks.md#freeing-after-a-power-cut).
 A node's disks still [share their calls](../finding-clones.md).
 
 ## Tests

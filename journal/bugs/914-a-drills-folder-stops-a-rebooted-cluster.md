@@ -8,7 +8,7 @@ The rule's author listed it as a change of behaviour. [An attack on eras](../att
 
 ## Cause
 
-A node that can't prove its memory, and meets a later era that too few vouch for, answers no calls. It can't tell the stray from the one real member that [ghosts](../../docs/fault-model.md#ghosts) may meet.
+A node that can't prove its memory, and meets a later era that too few vouch for, answers no calls. It can't tell the stray from the one real member that [ghosts](../../docs/internals/rollbacks.md#ghosts) may meet.
 
 ## Fix
 
