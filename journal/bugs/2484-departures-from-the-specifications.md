@@ -8,7 +8,7 @@ Known issue: **Guests' requests.** Kelpie departs from the specifications. NBD's
 
 ## How it showed
 
-[A comparison of the documents](../documents-and-promises.md). S9 has no exception for [the four departures](../../docs/guests.md#where-kelpie-departs-from-the-specifications).
+[A comparison of the documents](../documents-and-promises.md). S9 has no exception for [the four departures](../../docs/internals/front-ends.md#where-kelpie-departs-from-the-specifications).
 
 ## Why they stay
 

@@ -1,4 +1,4 @@
-//! Incremental backups of disks, in a directory or in S3, and mirrors in another cluster. `docs/backups.md` describes the format.
+//! Incremental backups of disks, in a directory or in S3, and mirrors in another cluster. `docs/internals/backups.md` describes the format.
 //!
 //! What one run sends is an **increment**: the blocks that have changed since its parent. A **backup** is a name for an
 //! increment, and so for the **chain** of its ancestors. All of it runs in the `kelpie` command, through a node's API.

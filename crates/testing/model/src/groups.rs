@@ -1,4 +1,4 @@
-//! Snapshots of several disks at one instant: `docs/snapshots.md`.
+//! Snapshots of several disks at one instant: `docs/internals/snapshots.md`.
 //!
 //! A guest writes either disk, each write after the last one's answer. Two attempts are made: copies of one command, or
 //! a command and its repeat. Any message may come late or twice, and any node may stop for good. A pause may end at any

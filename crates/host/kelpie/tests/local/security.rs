@@ -1,4 +1,4 @@
-//! The claims of `docs/security.md`, against real processes.
+//! The claims of `docs/internals/security.md`, against real processes.
 
 use std::fs;
 use std::io::{Read, Write};
