@@ -42,7 +42,17 @@ The places that do need everybody: blind deletes, the search for a migration's s
 
 [The manual](../docs/gateway-only.md#what-they-cost) has what a thousand cost the voters. Idle, that is their pings and probes: each storage node watches 60. With six storage nodes each would watch all 1,000, or 8,000 datagrams a second; that wasn't run.
 
-The main number is there too, from three pairs of runs in turn on three shared cores, at a load of 26 to 41. The gateway-only node was worse after the freeze in all three, by 13, 1.5 and 0.5 ms. Before the freeze the pairs differ by more than that in both directions, so the noise is larger than any difference. It wasn't measured on quiet cores, or across a real network.
+A guest's write has no keeper on its own host, so all three copies cross the network. This is the p99 of a durable write in ms, through each kind of node, before and after one of its keepers is frozen:
+
+| Seed | Gateway-only, before | after | Storage node, before | after |
+|---|--:|--:|--:|--:|
+| 1 | 22.3 | 25.2 | 15.2 | 12.1 |
+| 2 | 14.8 | 8.9 | 7.1 | 7.4 |
+| 3 | 6.1 | 7.9 | 9.3 | 7.4 |
+
+These are rough. They come from `kelpie bench host --speed 0.25 --span 4M --duration 30s`, with seven nodes on tmpfs and loopback, on three shared cores of a busy machine. No run had an error or a wait over 100 ms.
+
+They are from three pairs of runs in turn on three shared cores, at a load of 26 to 41. The gateway-only node was worse after the freeze in all three, by 13, 1.5 and 0.5 ms. Before the freeze the pairs differ by more than that in both directions, so the noise is larger than any difference. It wasn't measured on quiet cores, or across a real network.
 
 The first 96 seeds of `--gateways` passed, and so did nine of ten scripted tests at their first run. The tenth gave three orders with no pause, through nodes that lacked the last one's epoch, which was the test's mistake.
 

@@ -8,7 +8,7 @@ Raising `OLDEST_FORMAT` alone would strand hosts. 0.3.0 runs on format 10 until 
 
 ## The choice
 
-A folder is converted only on a peer's word or an operator's, and [the manual](../docs/upgrades.md#folders-of-older-formats) has the table. Format 11 only added to 10, so a conversion changes one number in the membership record. The epoch's hash covers differences and not that number, so every host converts alike.
+A folder is converted only on a peer's word or an operator's, and [the manual](../docs/upgrades.md#older-formats) has the table. Format 11 only added to 10, so a conversion changes one number in the membership record. The epoch's hash covers differences and not that number, so every host converts alike.
 
 These were only thought through:
 

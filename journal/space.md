@@ -16,6 +16,9 @@ The second was that holders could add up their copies. They keep no count of a c
 
 The price is that the first listing of a large cluster at a node lacks most figures: 34,000 of 40,000 empty disks, on six nodes. They were all there 2 s later. [The docs](../docs/space.md#what-each-disk-takes) have the times.
 
+With 19,000 disks and 600 nodes on one 32-core machine, listings took 3.4, 1.3 and 1.1 s, and failed during the return from a power cut.
+With 40,200 full disks on [150 machines](earlier-scale.md#150-machines-at-50118369), they took 1.2, 0.6 and 0.5 s. The first was still measuring 1,504 of the disks.
+
 ## Freeing what no clone reads
 
 **The problem.** A disk that was restored 30 times, by cloning its snapshot and deleting the old disk, kept 363 MiB for 4 MiB of data. A hold keeps all of a snapshot.

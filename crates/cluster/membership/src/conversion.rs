@@ -1,4 +1,4 @@
-//! Opening a folder whose format this release can't write: "Folders of older formats" in `docs/upgrades.md`.
+//! Opening a folder whose format this release can't write: "Older formats" in `docs/upgrades.md`.
 //!
 //! Such a record is read as if its cluster had been upgraded to the oldest that it can, and the first save stores it so.
 //! Nothing else in the folder needs rewriting. But the cluster may still run on the old format, and this node could then
