@@ -222,3 +222,9 @@ A model that wrote none of these changes read each change to an existing test or
 | Format 12's record | It only gained a line. |
 | The worst day's operator | It changes a printed rate, which leaves out nodes that have just restarted. |
 | `addresses`, `gateway_only`, `log_devices` and `next_step` | They only gained tests. |
+
+## On 8 cores
+
+| Test | Change |
+|---|---|
+| `guests::devices::a_device_outlives_its_node_and_its_service_…` | It failed once, on a busy machine, with text where it expected each thread's flags. The text wasn't kept. A pool's idle thread ends after 3 s, so we take it to have been `sed`'s error for a thread that ended after the shell had listed it. Such a thread is now passed over, several must be read, and a failure prints the text. |

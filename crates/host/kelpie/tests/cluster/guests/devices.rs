@@ -28,13 +28,15 @@ fn a_device_outlives_its_node_and_its_service_with_no_error_or_stale_block() {
     host.run("head -c 2000000 /dev/urandom | tee /mnt/before | md5sum >/run/sum");
 
     // Each of its threads is spared from waiting for the devices' write-back, and none has kept the right to that.
-    let node = "/proc/$(cat /run/n0.pid)/task";
+    // An idle one may end between being listed and being read.
+    let of_threads = |file: &str| format!("cat /proc/$(cat /run/n0.pid)/task/*/{file} 2>/dev/null");
     assert_eq!(
-        host.run(&format!("awk '/^CapPrm/ {{ print $2 }}' {node}/*/status | sort -u")),
+        host.run(&format!("{} | awk '/^CapPrm/ {{ print $2 }}' | sort -u", of_threads("status"))),
         "0000000000000400"
     );
-    let flags = host.run(&format!("sed 's/.*) //' {node}/*/stat | cut -d' ' -f7"));
-    assert!(flags.lines().all(|it| it.parse::<u64>().unwrap() & 0x18_0000 == 0x18_0000), "{flags}");
+    let flags = host.run(&format!("{} | sed 's/.*) //' | cut -d' ' -f7", of_threads("stat")));
+    assert!(flags.lines().count() > 1, "{flags}");
+    assert!(flags.lines().all(|it| it.parse::<u64>().expect(&flags) & 0x18_0000 == 0x18_0000), "{flags}");
 
     let raw = sysfs(&host, "raw");
     host.run("keep_overwriting /dev/kelpie/raw &");
