@@ -805,5 +805,6 @@ Each bug that isn't fixed is among the [known issues](../../docs/known-issues.md
 | [3890](3890-old-survivor-costs-restored-blocks.md) | a node of 0.3.0 that runs on through a restore can cost restored blocks | **open** |
 | [3900](3900-a-keeper-with-an-old-mark-stalls-audits.md) | one keeper's old mark makes audits of a deleted disk fail | fixed |
 | [3910](3910-distant-writer-seems-silent.md) | a command misses a distant writer that seems silent between its answers | fixed |
+| [4080](4080-resent-write-lands-on-a-later-one.md) | after its node's restart, a device's open write lands on top of a later one | **open** |
 
 <!-- End of the list. -->
