@@ -182,6 +182,7 @@ Each has the problem, the options and their figures, what was chosen, and what w
 | Checks and attacks | |
 |---|---|
 | [promise-checks](promise-checks.md) | each promise's verdict, at each commit that was checked |
+| [new-operator](new-operator.md) | six hosts installed, broken, restored and uninstalled by the manual alone, for 0.4.0 |
 | [check-of-guests-and-tools](check-of-guests-and-tools.md) | an outsider's saves, migrations, upgrades, imports, backups and bills, for 0.4.0 |
 | [folder-checks](folder-checks.md) | anchors, restores, given-up hosts and the upgrade to 0.4.0, tested from outside |
 | [outside-data-path](outside-data-path.md) | the stamped log, the short path, moves between threads and an upgrade, under power cuts |

@@ -806,5 +806,7 @@ Each bug that isn't fixed is among the [known issues](../../docs/known-issues.md
 | [3900](3900-a-keeper-with-an-old-mark-stalls-audits.md) | one keeper's old mark makes audits of a deleted disk fail | fixed |
 | [3910](3910-distant-writer-seems-silent.md) | a command misses a distant writer that seems silent between its answers | fixed |
 | [4080](4080-resent-write-lands-on-a-later-one.md) | after its node's restart, a device's open write lands on top of a later one | **open** |
+| [4100](4100-new-secret-is-not-synced.md) | a power cut just after `change-secret` can lose the new secret | **open** |
+| [4101](4101-watch-names-the-wrong-step.md) | after a power cut, `recovery watch` advises a command that isn't enough | **open** |
 
 <!-- End of the list. -->
