@@ -16,7 +16,7 @@ Six hosts shared two cores of a busy machine, at the lowest priority. They ran a
 
 ## What was run
 
-The guests ran during each fault, and the disks were checked afterwards.
+The guests ran during each fault in the table, but joined the drive that was left alone a minute late. The disks were checked after each.
 
 | Step | What happened |
 |---|---|
