@@ -54,7 +54,6 @@ impl Range {
 struct Source {
     /// `NAME` or `NAME@SNAP`.
     name: String,
-    disk: u64,
     size: u64,
 }
 
@@ -92,7 +91,11 @@ impl Controller {
             Some(disk) => disk,
             None => Box::pin(self.provision(&name, &range, content_source.as_ref(), source_id)).await?,
         };
-        let is_same = disk.labels.get(NAME_LABEL) == Some(&name)
+        // A source is cloned by its name, which may just have gone to another disk. A repeat must see that too.
+        let is_of_source =
+            disk.parent.as_ref().is_none_or(|parent| source_id.and_then(disk_of) == Some(parent.id));
+        let is_same = is_of_source
+            && disk.labels.get(NAME_LABEL) == Some(&name)
             && disk.labels.get(SOURCE_LABEL).map(String::as_str) == source_id
             && (range.least..=range.most).contains(&disk.size);
         if !is_same {
@@ -129,20 +132,17 @@ impl Controller {
         };
         let mut labels = Labels::from([(NAME_LABEL.into(), name.into())]);
         labels.extend(source_id.map(|id| (SOURCE_LABEL.into(), id.into())));
-        let from = source.as_ref().map(|source| source.name.clone());
+        let from = source.map(|source| source.name);
         let made = self.client.change(name, DiskCommand::Provision { from, size: Some(size), labels }).await;
+        // The source may only have lost its name, as it does when its volume is deleted. A repeat looks again.
+        if is_refused_as(&made, &Refusal::NoSuchDisk) || is_refused_as(&made, &Refusal::NoSuchSnapshot) {
+            return Err(volume::changed_meanwhile());
+        }
         // An earlier attempt may have got in first.
         if !is_refused_as(&made, &Refusal::NameTaken) {
             made.map_err(from_client)?;
         }
-        let disk = disk_named(&self.client, name).await?.ok_or_else(volume::changed_meanwhile)?;
-        // The source went by its name, which may just have been given to another disk.
-        if disk.parent.as_ref().zip(source).is_some_and(|(parent, source)| parent.id != source.disk) {
-            let unmark = DiskCommand::Label { labels: [(NAME_LABEL.into(), None)].into() };
-            self.execute(&disk, unmark).await?;
-            return Err(volume::changed_meanwhile());
-        }
-        Ok(disk)
+        disk_named(&self.client, name).await?.ok_or_else(volume::changed_meanwhile)
     }
 
     async fn find_source(&self, source: &VolumeContentSource) -> Result<Source> {
@@ -152,10 +152,10 @@ impl Controller {
                 .find_snapshot(id)
                 .await?
                 .ok_or_else(|| Status::not_found("there is no such snapshot"))?;
-            return Ok(Source { name: found.full_name(), disk: found.disk_id, size: found.snapshot.size });
+            return Ok(Source { name: found.full_name(), size: found.snapshot.size });
         }
         let disk = VolumeId::existing(id)?.get(&self.client).await?;
-        Ok(Source { name: disk.name, disk: disk.id, size: disk.size })
+        Ok(Source { name: disk.name, size: disk.size })
     }
 
     pub(crate) async fn execute(&self, disk: &DiskDetails, command: DiskCommand) -> Result {
@@ -311,4 +311,10 @@ fn source_id(source: &VolumeContentSource) -> Result<&str> {
         (Some(named), None) | (None, Some(named)) => required("the source's id", &named.id),
         _ => Err(missing("one source")),
     }
+}
+
+/// The disk in a snapshot's id, which is `DISK@NAME`, or in a volume's, which is `NAME:DISK`.
+fn disk_of(source_id: &str) -> Option<u64> {
+    let disk = source_id.split_once('@').map(|it| it.0).or(source_id.split_once(':').map(|it| it.1))?;
+    disk.parse().ok()
 }

@@ -81,8 +81,8 @@ impl VolumeId {
         if let Some(disk) = disk_named(client, &self.name).await?.filter(|disk| disk.id == self.disk) {
             return Ok(Some(disk).filter(|disk| !disk.deleted));
         }
-        let label = Some(format!("{NAME_LABEL}={}", self.name));
-        let filter = DiskFilter { label, usage: UsageMode::Skip, ..DiskFilter::default() };
+        // Not by its label, which a disk that an operator made doesn't have.
+        let filter = DiskFilter { usage: UsageMode::Skip, ..DiskFilter::default() };
         let listed = client.find_disks(&filter).await.map_err(from_client)?;
         let Some(renamed) = listed.iter().find(|disk| disk.id == self.disk && !disk.is_deleted()) else {
             return Ok(None);

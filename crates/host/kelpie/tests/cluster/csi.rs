@@ -180,3 +180,59 @@ fn a_volume_in_the_trash_has_gone_for_the_platform_until_it_is_undeleted() {
         csi.tell("ControllerPublishVolume", &publish(&id, "n1"));
     });
 }
+
+#[test]
+fn a_repeat_never_takes_a_clone_of_another_disk_for_its_volume() {
+    let cluster = Cluster::start(3);
+    let (_process, folder) = start_controller(&cluster);
+    with_controller(&cluster, &folder, |csi| {
+        let [source, _] = ["source", "other"].map(|name| csi.create(&volume(name, MIB, None)));
+        let taken = csi.snapshot(&source, "snapshot");
+        for (name, id, from) in [("a", &source, from_volume(&source)), ("b", &taken, from_snapshot(&taken))] {
+            // A controller leaves this if it is killed just after the source's name has gone to the other disk.
+            let labels = format!("--label csi/name=k8s-{name} --label csi/source={id}");
+            cluster.run(&format!("disk clone k8s-other k8s-{name} {labels}"));
+            let request = volume(name, MIB, from);
+            csi.assert_fails("CreateVolume", &request, ALREADY_EXISTS);
+            cluster.run(&format!("disk delete k8s-{name}"));
+            csi.create(&request);
+        }
+    });
+}
+
+#[test]
+fn a_disk_that_an_operator_made_is_still_its_volume_after_a_rename() {
+    let cluster = Cluster::start(3);
+    let (_process, folder) = start_controller(&cluster);
+    cluster.run("disk create k8s-own --size 1M");
+    let id = format!("k8s-own:{}", cluster.run("disk show k8s-own")["id"]);
+    with_controller(&cluster, &folder, |csi| {
+        csi.tell("ControllerPublishVolume", &publish(&id, "n1"));
+        cluster.run("disk rename k8s-own k8s-renamed");
+        csi.tell("ControllerUnpublishVolume", &unpublish(&id, "n1"));
+        assert_eq!(cluster.run("disk show k8s-renamed")["reservation"], json!(null));
+        csi.assert_fails("DeleteVolume", &named(&id), FAILED_PRECONDITION);
+    });
+}
+
+#[test]
+fn a_snapshot_whose_disk_keeps_changing_its_name_is_never_said_to_be_missing() {
+    let cluster = Cluster::start(3);
+    let (_process, folder) = start_controller(&cluster);
+    with_controller(&cluster, &folder, |csi| {
+        let taken = csi.snapshot(&csi.create(&volume("0", MIB, None)), "snapshot");
+        std::thread::scope(|scope| {
+            let renames = scope.spawn(|| {
+                for old in 0..100 {
+                    cluster.run(&format!("disk rename k8s-{old} k8s-{}", old + 1));
+                }
+            });
+            for number in (0..).take_while(|_| !renames.is_finished()) {
+                let request = volume(&format!("clone-{number}"), MIB, from_snapshot(&taken));
+                let outcome = csi.attempt::<Empty>("CreateVolume", &request);
+                assert!(matches!(outcome, Ok(_) | Err((ABORTED | UNAVAILABLE, _))), "{outcome:?}");
+            }
+        });
+        csi.create(&volume("last", MIB, from_snapshot(&taken)));
+    });
+}
