@@ -1,6 +1,7 @@
 """Cinder's operations, as commands on Kelpie's disks. Each may be killed and repeated.
 
-A volume's disk is the one whose label has the volume's UUID. Names are only for people, who may change them.
+A volume's disk is the one whose label has the volume's UUID. People may change its name, but it is mapped only under
+its first, since Nova keeps a device's path.
 """
 
 import logging
@@ -14,6 +15,8 @@ from .api import Api, Error, Refused, Retry
 LOG = logging.getLogger(__name__)
 
 LABEL = "cinder/volume"
+# The id of the disk that a clone was meant to be of.
+SOURCE_LABEL = "cinder/source-disk"
 # It marks a disk in the trash, and what is left of a deleted disk whose snapshots were kept.
 DELETED_LABEL = "kelpie/deleted"
 OWNER = "cinder"
@@ -25,6 +28,10 @@ Json = dict[str, Any]
 class Limits:
     iops: int | None = None
     bytes_per_second: int | None = None
+
+
+def disk_name(volume: str) -> str:
+    return f"volume-{volume}"
 
 
 def snapshot_name(snapshot: str) -> str:
@@ -56,16 +63,16 @@ class Volumes:
     def create(self, volume: str, size: int, source: str | None = None, snapshot: str | None = None) -> None:
         """`source` is a volume, which is cloned as it is now, or else as of its `snapshot`."""
         # First, since its source may have been deleted by the time of a repeat.
-        if self._api.persist(lambda: self._find(volume)):
-            return
-        parent = self._api.persist(lambda: self._existing(source)) if source else None
-        origin = parent and parent["name"] + (f"@{snapshot_name(snapshot)}" if snapshot else "")
-        provision = {"provision": {"from": origin, "size": size, "labels": {LABEL: volume}}}
-        self._change(volume, lambda disk: None if disk else provision)
-        # The source went by its name, which may just have been given to another disk.
-        if parent and self._api.persist(lambda: self._existing(volume))["parent"]["id"] != parent["id"]:
-            self.delete(volume)
-            raise Error(f"{parent['name']} was renamed while it was being cloned; try again")
+        if not self._api.persist(lambda: self._find(volume)):
+            parent = self._api.persist(lambda: self._existing(source)) if source else None
+            origin = parent and parent["name"] + (f"@{snapshot_name(snapshot)}" if snapshot else "")
+            labels = {LABEL: volume, SOURCE_LABEL: str(parent["id"])} if parent else {LABEL: volume}
+            provision = {"provision": {"from": origin, "size": size, "labels": labels}}
+            self._change(volume, lambda disk: None if disk else provision)
+        # The source went by its name, which may just have been given to another disk. A repeat must see that too.
+        made = self._api.persist(lambda: self._existing(volume))
+        if made["parent"] and str(made["parent"]["id"]) != made["labels"].get(SOURCE_LABEL):
+            raise Error(f"{made['name']} is a clone of another disk than its source; delete the volume, and try again")
 
     def delete(self, volume: str) -> None:
         # Snapshots that Cinder didn't make aren't its to delete.
@@ -98,7 +105,7 @@ class Volumes:
         if not disk["reserved_at"]:
             # A host that was down when the volume was taken from it still has its dead device, under the same name.
             self._unmap(volume, node)
-        mapped = self._change(volume, lambda disk: self._require(volume, disk) and self._map_command(node), "device")
+        mapped = self._change(volume, lambda disk: self._map_command(self._require(volume, disk), node), "device")
         return str(mapped["device"])
 
     def detach(self, volume: str, node: str | None) -> None:
@@ -118,10 +125,13 @@ class Volumes:
                 self._lives[name] = life
 
     def _restore_devices_at(self, node: str) -> bool:
+        def if_reserved(disk: Json | None) -> Json | None:
+            return self._map_command(disk, node) if disk and node in disk["reserved_at"] else None
+
         is_whole = True
         for disk in self._api.persist(lambda: self._list(label=LABEL, node=node)):
             try:
-                self._change(disk["labels"][LABEL], self._if_reserved_at(node, self._map_command(node)), "device")
+                self._change(disk["labels"][LABEL], if_reserved, "device")
             except Refused as refusal:
                 LOG.warning("%s has no device at %s: %s", disk["name"], node, refusal)
                 # Somebody else's reservation is no fault. A service that has yet to start is.
@@ -143,15 +153,14 @@ class Volumes:
                 raise
             self._unmap(volume, node)
 
-    def _map_command(self, node: str) -> Json:
+    def _map_command(self, disk: Json, node: str) -> Json:
+        # A device's path is its disk's name. Any other name could be another volume's, in a path that Nova has kept.
+        if disk["name"] != (name := disk_name(disk["labels"][LABEL])):
+            raise Refused("renamed", f"a device needs its first name; run `kelpie disk rename {disk['name']} {name}`")
         return {"map": {"node": node, "owner": OWNER, "outage": self._outage}}
 
     def _unmap(self, volume: str, node: str) -> None:
         self._change(volume, lambda disk: disk and {"unmap": {"node": node, "owner": OWNER}}, "device")
-
-    @staticmethod
-    def _if_reserved_at(node: str, command: Json) -> Callable[[Json | None], Json | None]:
-        return lambda disk: command if disk and node in disk["reserved_at"] else None
 
     def _command(self, volume: str, command: Json, done_if: str | None = None) -> None:
         self._change(volume, lambda disk: self._require(volume, disk) and command, done_if=done_if)
@@ -164,7 +173,7 @@ class Volumes:
         The disk is looked at after the ticket is taken. So a rename in between, or a change to the same thing,
         supersedes the attempt.
         """
-        name = f"volume-{volume}"
+        name = disk_name(volume)
         token = self._mapper_token if kind == "device" else self._manager_token
 
         def attempt() -> Any:
@@ -200,7 +209,7 @@ class Volumes:
         # A backup keeps a disk's labels, so restoring one beside its disk makes a twin.
         if len(disks) > 1:
             names = " and ".join(disk["name"] for disk in disks)
-            raise Error(f"{names} are labelled as one volume; run `kelpie disk label COPY --remove {LABEL}`")
+            raise Refused("twins", f"{names} are labelled as one volume; run `kelpie disk label COPY --remove {LABEL}`")
         return disks[0] if disks else None
 
     def _existing(self, volume: str) -> Json:

@@ -63,6 +63,10 @@ class LosingAnswers(Api):
         return answer
 
 
+class Killed(BaseException):
+    pass
+
+
 class Disks(unittest.TestCase):
     def io(self, volume, command):
         run("qemu-io", "-f", "raw", kelpie(f"disk url volume-{volume}")["url"], "-c", command)
@@ -138,6 +142,28 @@ class Disks(unittest.TestCase):
             connect(timeout=0).delete(volume)
         kelpie(f"disk show volume-{volume}")
 
+    def test_a_repeat_never_takes_a_clone_of_another_disk_for_its_volume(self):
+        volumes, source, other, clone = connect(), new_id(), new_id(), new_id()
+        volumes.create(source, MIB)
+        volumes.create(other, MIB)
+
+        class SwappingNames(Api):
+            def call(self, token, method, target, body=None):
+                if not body:
+                    return super().call(token, method, target)
+                kelpie(f"disk rename volume-{source} moved-{source}")
+                kelpie(f"disk rename volume-{other} volume-{source}")
+                self.persist(lambda: Api.call(self, token, method, target, body))
+                raise Killed
+
+        with self.assertRaises(Killed):
+            connect(kind=SwappingNames).create(clone, MIB, source)
+        with self.assertRaisesRegex(Error, "another disk"):
+            volumes.create(clone, MIB, source)
+        volumes.delete(clone)
+        volumes.create(clone, MIB, source)
+        self.assertEqual(kelpie(f"disk show volume-{clone}")["parent"]["disk"], f"moved-{source}")
+
     def test_another_owners_reservation_is_neither_ended_nor_deleted(self):
         volumes, volume = connect(), new_id()
         volumes.create(volume, MIB)
@@ -209,6 +235,51 @@ class Devices(unittest.TestCase):
             self.assertEqual(device.read(5), b"saved")
         volumes.detach(volume, "n0")
         volumes.delete(volume)
+
+    def reboot(self, name):
+        kelpie(f"disk unmap {name} --owner cinder")
+        kelpie(f"disk attach {name} --node n0 --owner device:cinder")
+
+    def test_a_path_that_nova_has_kept_never_leads_to_another_volume(self):
+        volumes, first, second = connect(), new_id(), new_id()
+        paths = []
+        for volume in [first, second]:
+            volumes.create(volume, MIB)
+            paths.append(volumes.attach(volume, "n0"))
+            with open(paths[-1], "r+b", buffering=0) as device:
+                device.write(volume.encode())
+                os.fsync(device)
+            self.reboot(f"volume-{volume}")
+        kelpie(f"disk rename volume-{first} moved")
+        kelpie(f"disk rename volume-{second} volume-{first}")
+        volumes.restore_devices()
+        if os.path.exists(paths[0]):
+            with open(paths[0], "rb") as device:
+                self.assertEqual(device.read(len(first)).decode(), first)
+        with self.assertRaisesRegex(Refused, f"disk rename moved volume-{first}"):
+            volumes.attach(first, "n0")
+
+        kelpie(f"disk rename volume-{first} volume-{second}")
+        kelpie(f"disk rename moved volume-{first}")
+        volumes.restore_devices()
+        for volume, path in zip([first, second], paths, strict=True):
+            with open(path, "rb") as device:
+                self.assertEqual(device.read(len(volume)).decode(), volume)
+            volumes.detach(volume, "n0")
+
+    def test_a_volumes_twin_keeps_no_other_device_from_coming_back(self):
+        volumes, (doubled, other) = connect(), sorted([new_id(), new_id()])
+        for volume in [doubled, other]:
+            volumes.create(volume, MIB)
+            kelpie(f"disk attach volume-{volume} --node n0 --owner device:cinder")
+        kelpie(f"disk create twin --size 1M --label {LABEL}={doubled}")
+        volumes.restore_devices()
+        self.assertTrue(os.path.exists(f"/dev/kelpie/volume-{other}"))
+        kelpie(f"disk label twin --remove {LABEL}")
+        volumes.restore_devices()
+        self.assertTrue(os.path.exists(f"/dev/kelpie/volume-{doubled}"))
+        for volume in [doubled, other]:
+            volumes.detach(volume, "n0")
 
 
 if __name__ == "__main__":

@@ -18,7 +18,7 @@ fn volumes_outlast_lost_answers_renames_and_dead_hosts() {
         cluster.flag(0, "api"),
         cluster.pid(4)
     ));
-    said.says("Ran 6 tests");
+    said.says("Ran 7 tests");
 }
 
 #[test]
@@ -31,5 +31,5 @@ fn a_volume_is_attached_as_a_device() {
     let host = Host::boot_with(&format!("{PYTHON} {tls_module}"), &format!("{library} {package}"));
     let tests = format!("/host{package}/tests/test_volumes.py");
     let said = host.run(&format!("KELPIE=kelpie PYTHONPATH=/host{package} {PYTHON} -B {tests} Devices 2>&1"));
-    assert!(said.contains("Ran 1 test"), "{said}");
+    assert!(said.contains("Ran 3 tests"), "{said}");
 }
