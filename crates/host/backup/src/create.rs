@@ -115,7 +115,7 @@ impl<'a> Creation<'a> {
         let earlier = Vec::from_iter(snapshots.iter().rev().filter_map(|it| self.as_own(it)));
         let copied = self.copied(until_given, &records).await?;
         if !is_full {
-            self.check_key(&copied, &records)?;
+            Box::pin(self.check_key(&copied, &records)).await?;
         }
         let is_full = is_full || copied.first().is_some_and(|(_, newest)| newest.depth >= self.depth_max);
         if repository.looks_new().await? {
@@ -285,10 +285,13 @@ impl<'a> Creation<'a> {
     }
 
     /// A forgotten `--key-file` must not send a disk in the clear, nor a wrong one lock it up with an unintended key.
-    fn check_key(&self, copied: &[(Earlier, Increment)], records: &BTreeMap<Id, Increment>) -> Result {
+    async fn check_key(&self, copied: &[(Earlier, Increment)], records: &BTreeMap<Id, Increment>) -> Result {
         let given = self.repository.key_id();
         let used: Vec<_> = match copied.first() {
-            Some((_, newest)) => newest.key_id().into_iter().collect(),
+            Some((Earlier { id, .. }, newest)) => match self.keys_since(*id, newest, records).await? {
+                later if later.is_empty() => newest.key_id().into_iter().collect(),
+                later => later,
+            },
             None => records.values().filter_map(Increment::key_id).collect(),
         };
         match used.first().filter(|_| given.is_none_or(|id| !used.contains(&id))) {
@@ -297,6 +300,27 @@ impl<'a> Creation<'a> {
             }
             None => Ok(()),
         }
+    }
+
+    /// The other keys that backups of later snapshots have. Those snapshots may have been deleted since.
+    async fn keys_since<'r>(
+        &self,
+        base: Id,
+        record: &Increment,
+        records: &'r BTreeMap<Id, Increment>,
+    ) -> Result<Vec<&'r str>> {
+        let mut keys = Vec::new();
+        for (&id, other) in records {
+            let Some(key) = other.key_id().filter(|&key| Some(key) != record.key_id()) else { continue };
+            match self.repository.manifest(&other.backup).await {
+                Ok(Some(it)) if it.id() == id && it.follows.iter().flatten().any(|&it| it == base) => {
+                    keys.push(key);
+                }
+                Err(error) if !error.is_damage() => return Err(error),
+                _ => {}
+            }
+        }
+        Ok(keys)
     }
 
     /// The newest of `copied` whose ancestors are all whole. What it lacks itself is sent now.

@@ -82,3 +82,21 @@ fn an_encrypted_backup_shows_no_data_and_restores_only_with_its_key() {
     run("restore plain copy --from", &path("key")).exits(1).says("leave out --key-file");
     assert_restores(&cluster, &url, "plain", &image);
 }
+
+#[test]
+fn a_key_is_not_forgotten_with_the_snapshot_that_it_was_used_for() {
+    let cluster = Cluster::start(3);
+    let (url, _) = (repository(&cluster), cluster.fill("vm", BLOCK));
+    cluster.shell("$KELPIE secret >old; $KELPIE secret >new");
+    let [old, new] = ["old", "new"].map(|name| format!("--key-file {}", cluster.path(name).display()));
+    let create = |words: &str| cluster.try_run(&format!("backup create {words} --to {url}"));
+    for (round, earlier) in ["", &*old].into_iter().enumerate() {
+        create(&format!("vm --as first-{round} --full {earlier}")).exits(0);
+        create(&format!("vm --as second-{round} {earlier}")).exits(0);
+        cluster.run("snapshot create vm@brief");
+        create(&format!("vm@brief --as changed-{round} --full {new}")).exits(0);
+        cluster.run("snapshot delete vm@brief");
+        create(&format!("vm --as lapse {earlier}")).exits(1).says("--full");
+        create(&format!("vm --as last-{round} {new}")).exits(0);
+    }
+}
