@@ -808,5 +808,12 @@ Each bug that isn't fixed is among the [known issues](../../docs/known-issues.md
 | [4080](4080-resent-write-lands-on-a-later-one.md) | after its node's restart, a device's open write lands on top of a later one | **open** |
 | [4100](4100-new-secret-is-not-synced.md) | a power cut just after `change-secret` can lose the new secret | **open** |
 | [4101](4101-watch-names-the-wrong-step.md) | after a power cut, `recovery watch` advises a command that isn't enough | **open** |
+| [4120](4120-repeat-accepts-another-disks-clone.md) | a repeated CSI or Cinder clone accepts another disk's data | fixed |
+| [4121](4121-novas-path-leads-to-another-volume.md) | after a rename, the path that Nova has kept leads to another volume | fixed |
+| [4122](4122-csi-takes-renamed-for-absent.md) | CSI takes a renamed disk for a missing one | fixed |
+| [4123](4123-plain-backup-after-an-encrypted-one.md) | a backup with no key is let through after an encrypted one | fixed |
+| [4124](4124-proxmox-lists-a-draft.md) | Proxmox lists a killed import's draft as a volume | fixed |
+| [4125](4125-template-freed-under-a-reader.md) | Proxmox frees a template that another host is reading | **open** |
+| [4126](4126-a-twin-stops-other-devices.md) | one volume's twin keeps Cinder from bringing other devices back | fixed |
 
 <!-- End of the list. -->

@@ -104,6 +104,33 @@ fn names_stay_text_and_a_new_storage_has_no_others_disks() {
 }
 
 #[test]
+fn the_draft_that_a_killed_import_or_restore_leaves_is_no_volume() {
+    let site = Site::start(3);
+    let host = site.host(0);
+    for purpose in ["importing", "restoring"] {
+        let draft = format!("{DISK}.{purpose}-0006c523273abb57");
+        host.refuses("alloc_image", json!([100, "raw", draft, 1024]), "name");
+        site.cluster.run(&format!("disk create pve-{draft} --size 1M"));
+    }
+    assert_eq!(host.allocate(100), DISK);
+    assert_eq!(host.volumes(), [DISK]);
+}
+
+// Known issue: bug 4125.
+#[test]
+#[should_panic(expected = "it was deleted under its reader")]
+fn a_template_is_not_freed_while_another_host_reads_it() {
+    let site = Site::start(3);
+    let (host, other) = (site.host(0), site.host(1).with_vm_at(0));
+    host.call("create_base", json!([host.allocate(100)]));
+    other.call("activate_volume", json!([BASE]));
+    let mut reader = QemuIo::open(&["-r", "-f", "raw", other.call("path", json!([BASE])).as_str().unwrap()]);
+    assert!(reader.is_served("read 0 512"));
+    host.reply("free_image", json!([BASE]));
+    assert_eq!(host.volumes(), [BASE], "it was deleted under its reader");
+}
+
+#[test]
 fn an_error_is_never_taken_for_absence() {
     let site = Site::start(3);
     let mut host = site.host(0);

@@ -23,7 +23,9 @@ my $TEMPLATE = 'proxmox.template';
 # In seconds. Every host asks every ten, and to answer, a node asks all others and lists all disks.
 my ($SPACE_LIFE, $SPACE_TIMEOUT) = (300, 5);
 my $TRASH_TIME = '[1-9][0-9]{0,3}[smhd]';
-my $VOLUME_NAME = qr/\A((vm|base)-([1-9][0-9]{0,8})-[A-Za-z0-9._-]+)\z/;
+# An import or a restore fills a disk with such a name, which begins as its volume's will.
+my $DRAFT_NAME = qr/.*[.](?:importing|restoring)-[0-9a-f]{16}\z/;
+my $VOLUME_NAME = qr/\A(?!$DRAFT_NAME)((vm|base)-([1-9][0-9]{0,8})-[A-Za-z0-9._-]+)\z/;
 
 # So that Proxmox never copies a disk in order to move its guest.
 push @PVE::Storage::Plugin::SHARED_STORAGE, 'kelpie';
