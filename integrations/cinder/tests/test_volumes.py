@@ -283,4 +283,5 @@ class Devices(unittest.TestCase):
 
 
 if __name__ == "__main__":
-    unittest.main()
+    # A line for each test, since a guest that is silent for long is taken to be stuck.
+    unittest.main(verbosity=2)
