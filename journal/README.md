@@ -190,6 +190,7 @@ Each has the problem, the options and their figures, what was chosen, and what w
 | [outside-schedules](outside-schedules.md) | months of schedules under faults and wrong clocks, the trash, and tampered backups |
 | [pairs-of-faults](pairs-of-faults.md) | broken links, new addresses, dead log devices and gateway-only nodes, two at a time |
 | [outside-comebacks](outside-comebacks.md) | restores beside 0.3.0, upgrades with faults, the next step after a power cut, and removals beside torn copies |
+| [outside-drivers](outside-drivers.md) | the drivers, the trash and backups' keys, read for what they assume and tried under faults |
 | [documents-and-promises](documents-and-promises.md) | where the manual of 0.2.0 contradicted or narrowed a promise, and what became of each |
 | [audit-results](audit-results.md) | runs up to the last release, with power cuts on separate machines |
 | [hunt](hunt.md) | which code has been read for more bugs |

@@ -228,3 +228,7 @@ A model that wrote none of these changes read each change to an existing test or
 | Test | Change |
 |---|---|
 | `guests::devices::a_device_outlives_its_node_and_its_service_…` | It failed once, on a busy machine, with text where it expected each thread's flags. The text wasn't kept. A pool's idle thread ends after 3 s, so we take it to have been `sed`'s error for a thread that ended after the shell had listed it. Such a thread is now passed over, several must be read, and a failure prints the text. |
+
+## With bugs 4120 to 4126
+
+Nobody else has read this yet. `cinder.rs` expects 7 and 3 of Python's tests, where it had 6 and 1, and they now print a line each. No existing test's steps, assertions or limits changed.
