@@ -13,6 +13,7 @@ mod relays;
 mod socket;
 #[cfg(test)]
 mod tests;
+mod turns;
 
 use std::cell::RefCell;
 use std::collections::BTreeMap;
@@ -33,6 +34,7 @@ pub use self::arriving::Arriving;
 pub use self::directories::Directories;
 use self::note::{Note, Service};
 pub use self::note::{declare, noted};
+pub use self::socket::in_turn;
 use self::socket::{CLIENT, Servers, Socket};
 use super::devices::Devices;
 use super::joining::Joining;
