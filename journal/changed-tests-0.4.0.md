@@ -232,3 +232,11 @@ A model that wrote none of these changes read each change to an existing test or
 ## With bugs 4120 to 4126
 
 Nobody else has read this yet. `cinder.rs` expects 7 and 3 of Python's tests, where it had 6 and 1, and they now print a line each. No existing test's steps, assertions or limits changed.
+## The older survivor, for bugs 3890 and 4000
+
+The author of the change wrote this entry.
+
+| Test | Change |
+|---|---|
+| `left_out::older_survivor`, the four tests that it had | Their code is the same. Under their switch, the older node now also rules a restore out only once, believes any mark, and sends write-back with no confirmation, as 0.3.0 does. |
+| The model `late_writers` | It gained a scenario and two rules. The first scenario's steps and properties are the same. |

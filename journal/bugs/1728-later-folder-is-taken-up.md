@@ -13,7 +13,7 @@ Holders now fence such a writer, with no new message or field. The model `late_w
 3. Nor then any that names an earlier epoch. An order to free names none, so its sender drops it once the holder's incarnation has changed since the proof.
 
 Confirming before each checkpoint was only thought through: it costs two calls each time, and a writer that pauses after the confirmation still gets through. So was fencing only holders whose anchors accuse them, which would depend on noticing the restore.
-The rules cost one confirmation for each session and epoch, and a rebooted host takes write-back only once the voters have listed it. A gateway of 0.3.0 doesn't keep the first rule.
+The rules cost one confirmation for each session and epoch, and a rebooted host takes write-back only once the voters have listed it. A gateway of 0.3.0 doesn't keep the first rule, which is [bug 4000](4000-old-survivor-writes-back.md).
 
 `a_later_folder_brings_nothing_back_beside_hosts_whose_anchors_stayed` and `a_node_that_never_stopped_brings_nothing_back_and_a_second_restore_is_whole` are tests, and `a_node_that_never_stopped_overwrites_no_restored_block` was the expected failure. The pauses of rules 2 and 3 are tested only in the model.
 

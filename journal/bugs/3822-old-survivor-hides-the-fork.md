@@ -4,7 +4,7 @@ Status: partly fixed.
 
 Harm: data.
 
-Known issue: A host that still runs 0.3.0, and runs on while the others are restored, can bring undone writes back and turn restored blocks into errors. That takes a log with fewer than three restored keepers on 0.4.0, an `accept-loss` that is cut short or is sent through that host before `status` shows two histories, or a `cluster upgrade` before the choice. Stop every node before a restore. If one was missed, stop it and restore again. No test repeats it.
+Known issue: Release 0.3.0 doesn't notice that its host was restored. If you restore hosts that still run it, and another host keeps running, undone writes can come back, and restored blocks can give errors. That takes a disk with fewer than three restored keepers on 0.4.0, or with data on restored hosts that run 0.3.0. Stop every node before a restore. If one was missed, stop it and restore again.
 
 ## How it showed
 
@@ -27,23 +27,33 @@ The simulator confirms it: with only that exception off on the survivor (`OlderN
 
 ## Fix
 
-1. In format 11, once three seats are lost and three keepers with no seat have notes, only their notes count. That outlasts their reboots, and the survivor's upgrade, which keeps its note. The fork then shows, so both releases refuse a plain `accept-loss`.
+1. Once three seats are lost and three keepers with no seat have notes, the log ends no later than their notes say. That outlasts their reboots, the survivor's upgrade, which keeps its note, and `cluster upgrade`. The fork then shows, so both releases refuse a plain `accept-loss`.
 2. A node of 0.4.0 refuses any `accept-loss` while a node of 0.3.0 keeps a forked log, since that one's salvage would take up its own tail. The way out is to upgrade it, or empty it.
 3. In a salvage that does go ahead, nodes of 0.3.0 come last, and only once the others are done.
-4. `--keep` may be sent through the node of 0.3.0, which has none of those rules. So a keeper that has found a fork answers that node's fence with an impossible generation. 0.3.0 takes that for silence, and salvages nothing while a keeper is silent. The other keepers then salvage the log.
+4. `--keep` may be sent through the node of 0.3.0, which has none of those rules. So a keeper that has found a fork, or has a stored note, answers that node's fence with an impossible generation. 0.3.0 takes that for silence, and salvages nothing while a keeper is silent. The other keepers then salvage the log.
 
-The first rule acts only in format 11, and the others only beside an older release. With the fix off and on, 14 seeds of 14 had the same traces, 8 of them with `--restores`.
+5. While a salvage's branch hasn't begun, the log ends where that salvage's seats do. So one that is cut short leaves a fork, and no takeover finishes it from the side that was given up.
+
+Rules 2 to 4 act only beside an older release.
+
+The first fix lacked rule 5, kept rule 1 only in format 11, and rule 4 only once a keeper had found the fork. Two readings found those three gaps, and the tests below show them. A third found bugs [4000](4000-old-survivor-writes-back.md) and [4001](4001-reboot-hides-a-survivors-fork.md).
 
 | Option | |
 |---|---|
 | Only refuse `accept-loss` | Only thought through. The survivor's note outlasts its upgrade, so emptying it would be the only way out, and nothing would say which host that is. |
 | Prefer the copies' notes, and never replace them | Only thought through. Later folders could then replace all but two, and complete the log, which is bug 917. |
+| Refuse `cluster upgrade` while a fork is pending | Only thought through. No report shows a fork in the seconds after its keepers' restarts. |
 
 ## Tests
 
-The simulator's `left_out::older_survivor` takes each way out. Three of its tests fail with `TrustOlderNodes`, which turns all four rules off, and the fourth is an ordinary loss beside an older node. No test fails for the third or fourth rule alone, as far as is known, and the model has no older release.
+The simulator's `left_out::older_survivor` takes each way out. Three of its tests fail with `TrustOlderNodes`, which turns the rules off. No test fails for the third rule alone, as far as is known. The model of histories has no older release and no salvage that is cut short, so it lacks these rules.
 
-Real processes, with busy guests, showed the fork in every run.
+| Test | Fails without |
+|---|---|
+| `raising_the_format_hides_no_fork` | rule 1 in format 12 |
+| `a_salvage_that_is_cut_short_is_not_finished_from_its_history` | rule 5, or the stored note in rule 4 |
+
+With the first fix, real processes with busy guests showed the fork in every run.
 
 | Way out | Runs | The backup was whole in |
 |---|--:|--:|
@@ -53,9 +63,15 @@ Real processes, with busy guests, showed the fork in every run.
 
 ## What is left
 
-By reading only: restored hosts that run 0.3.0 keep their seats, so with fewer than three restored keepers of 0.4.0 this is still [bug 1728](1728-later-folder-is-taken-up.md) as that release has it. And a salvage that is cut short has new seats, so the survivor's note counts again unless it has been upgraded and has looked at the log since.
+Both variants are bugs of 0.3.0's own code, on restored hosts that still run it. 0.4.0 fixes both on every host that runs it.
 
-A second reading, by a model that didn't write the fix, found two more, and tried neither:
+| Variant | In 0.3.0 it is | Expected failure |
+|---|---|---|
+| Fewer than three of a log's restored keepers run 0.4.0. The disk opens unasked, with the survivor's undone writes. | [bug 1728](1728-later-folder-is-taken-up.md) | `it_brings_nothing_back_beside_two_restored_keepers_of_its_release` |
+| A restored holder runs 0.3.0. It frees blocks by the survivor's checkpoint, or takes its write-back. A block is lost if that happens to every restored copy. | bugs 1728 and [3522](3522-survivor-s-checkpoint-frees-restored-blocks.md) | `it_costs_no_block_whose_restored_homes_run_its_release` |
 
-- The first rule ends with `cluster upgrade`, which a fork doesn't stop. The upgraded survivor replaces its note only after a look that every member answers. If the format is raised first, the old note counts again.
-- The fourth rule acts only once a keeper has found the fork. A plain `accept-loss` through the node of 0.3.0 meets no rule before then.
+**No keeper of 0.4.0 can close the first.** 0.3.0 has no anchor, so its restored keepers answer as they would after a power cut. Say that S is the survivor, A and B run 0.4.0, and C and D run 0.3.0.
+In one past, A to D are restored. In the other, a write is saved on S, A and B, the power fails on A to D, and only A and B go back. That is two losses, so the disk must serve S's write with no operator.
+The five give the same answers in both. Hosts that don't keep the log may show that more have gone back, but a cluster of five has none.
+
+**No code of 0.4.0 takes part in the second.** The holder reads the mark from the survivor's keeper, or is sent the change by its gateway, and both run 0.3.0. Nodes of 0.4.0 could only refuse to list it, which would stop every rolling upgrade that meets a power cut.

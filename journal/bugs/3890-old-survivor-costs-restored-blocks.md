@@ -1,10 +1,6 @@
 # Bug 3890: a node of 0.3.0 that runs on through a restore can cost restored blocks
 
-Status: open.
-
-Harm: data.
-
-Known issue: If a cluster's folders are restored while a host that still runs 0.3.0 runs on with busy disks, some restored blocks of those disks may give errors, even once the backup's side is kept or that host is emptied. Stop every node before a restore. If one was missed, stop it and restore again. No test repeats it.
+Status: fixed.
 
 ## How it showed
 
@@ -43,7 +39,7 @@ So the write was in the restored log's tail. The new writer found 11 of its bloc
 `find_mark` tries up to three keepers at random, so about half of those audits would get the undone checkpoint, by which the staged object is dead.
 A holder audits just that object whenever it offers it to a home that lacks it, as the survivor did, until its first round of audits has ended. That round waits up to 5 s for each disk that gives no mark. This would explain why the disk's older blocks were spared, but the same checkpoint would free those too, in a copy that has been filled from the survivor's.
 
-**So it needs a survivor of 0.3.0, if that is right.** One of 0.4.0 gives no mark in a new era until enough keepers have shown their seats, and bug 3522's test has this reboot. The simulator's older survivor keeps that rule, which is why bug 3822's tests pass.
+**So it needs a survivor of 0.3.0, if that is right.** One of 0.4.0 gives no mark in a new era until enough keepers have shown their seats, and bug 3522's test has this reboot. The simulator's older survivor kept that rule, which is why bug 3822's tests passed.
 The disk need not be the survivor's own, as long as it keeps the log. Nor is the reboot needed where an anchor misses the restore.
 
 | Earlier guess | Against it |
@@ -51,28 +47,18 @@ The disk need not be the survivor's own, as long as it keeps the log. Nor is the
 | The survivor's write-back replaced the blocks in place | They would be *gone* in the old object, not damaged in a new one, and all over the disk. Its writer had also lost the log 17 s before the holders were listed. |
 | Repair copied the survivor's blocks | It did, but a fill replaces nothing, and removes no staged object. |
 
-## The test to write
+## Fix
 
-In `left_out::older_survivor`, with a switch that makes the older node's `rule_out_restore` true once it has heard a writer:
+Until `cluster upgrade`, `read_mark` always looks at all the keepers, as it does on a host that knows of its restore. That costs a poll and a second read for each mark, only in format 11.
 
-1. Choose a survivor that keeps the log and is a home of the slot. Stage a write of 32 blocks, and copy the drives before its write-back.
-2. Overwrite some of those blocks and some older ones, and let that be written back.
-3. Restore the others beside their anchors, and confirm the voters. Reboot them, and confirm again if asked, so that they are listed.
-4. Wait five minutes, for many rounds of audits. The staged object must still be on the restored homes.
-5. Upgrade the survivor, keep the backup, and read every block.
-
-It should pass without the switch, and without the reboot. If it fails with every node on 0.4.0, the inference is wrong.
-
-## Fixes to try
-
-| Fix | Cost |
+| Option | |
 |---|---|
-| `read_mark` also looks at all the keepers while any member may run 0.3.0, which is until `cluster upgrade` | One condition. A poll and a second read for each mark, only in format 11. Try this first. |
-| The same, only if the mark came from a keeper of 0.3.0 | Nothing once every host is upgraded. `find_mark` must say who answered. |
-| Keep the sign of a start behind the anchor until health has been `ok` | A stored flag, and it misses restores that the anchor misses. |
+| The same, only if the mark came from a keeper of 0.3.0 | Only thought through. It is free once every host is upgraded, but a restored epoch may be wrong about a host's release. |
+| Keep the sign of a start behind the anchor until health has been `ok` | Only thought through. It needs a stored flag, and misses restores that the anchor misses. |
 
-None helps a restored holder that itself runs 0.3.0.
+A restored holder that itself runs 0.3.0 still believes the survivor. That is bug 3522 in that release's own code, which [bug 3822](3822-old-survivor-hides-the-fork.md#what-is-left) lists and tests.
 
-## Why it stays
+## Tests
 
-It was found minutes before the last change of 0.4.0.
+The simulator's older survivor now rules a restore out only once, as 0.3.0 does. `left_out::older_survivor::its_checkpoint_frees_no_restored_block_once_the_holders_have_rebooted` backs up a staged write of 32 blocks, overwrites 21, restores, reboots and waits five minutes.
+Without the fix that write is lost, which bears the inference out. The model `late_writers` has a counterexample without `HolderAsksInOlderFormat`. The fix wasn't run on real processes.

@@ -802,9 +802,11 @@ Each bug that isn't fixed is among the [known issues](../../docs/known-issues.md
 | [3841](3841-one-run-taken-twice.md) | backups with the same `run` can be of two instants | fixed |
 | [3842](3842-a-stopped-vms-disks-share-a-run.md) | disks that were taken one by one have the same `run` | fixed |
 | [3870](3870-health-dips-while-shards-change-hands.md) | health leaves `ok` while the founder hands over the catalog's shards | **open** |
-| [3890](3890-old-survivor-costs-restored-blocks.md) | a node of 0.3.0 that runs on through a restore can cost restored blocks | **open** |
+| [3890](3890-old-survivor-costs-restored-blocks.md) | a node of 0.3.0 that runs on through a restore can cost restored blocks | fixed |
 | [3900](3900-a-keeper-with-an-old-mark-stalls-audits.md) | one keeper's old mark makes audits of a deleted disk fail | fixed |
 | [3910](3910-distant-writer-seems-silent.md) | a command misses a distant writer that seems silent between its answers | fixed |
+| [4000](4000-old-survivor-writes-back.md) | a writer of 0.3.0 that runs on through a restore replaces restored blocks | fixed |
+| [4001](4001-reboot-hides-a-survivors-fork.md) | a reboot just after a restore's confirmation hides the fork beside a node that ran on | fixed |
 | [4080](4080-resent-write-lands-on-a-later-one.md) | after its node's restart, a device's open write lands on top of a later one | **open** |
 | [4100](4100-new-secret-is-not-synced.md) | a power cut just after `change-secret` can lose the new secret | **open** |
 | [4101](4101-watch-names-the-wrong-step.md) | after a power cut, `recovery watch` advises a command that isn't enough | **open** |

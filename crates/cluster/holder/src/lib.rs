@@ -9,6 +9,7 @@ mod damage;
 mod fence;
 mod lost_writes;
 mod messages;
+mod older_writers;
 mod policies;
 mod recovery;
 mod scrub;
@@ -64,6 +65,9 @@ pub trait Auditor {
     /// The checkpoint from which the disk's log was last salvaged, or zero if it never was. `None` if it can't be told,
     /// or the log may have a salvage beyond those of the first `losses_accepted` losses.
     fn salvaged_at(&self, disk: DiskId, losses_accepted: u64) -> kelpie_env::Local<'_, Option<Position>>;
+
+    /// Whether the disk's keepers show, from now on, that its log hasn't gone back since its last writer began.
+    fn rules_out_restore(&self, disk: DiskId) -> kelpie_env::Local<'_, bool>;
 }
 
 pub struct Holder {
@@ -72,6 +76,7 @@ pub struct Holder {
     /// Partitions that a lost drive had, and whose other holders are yet to be told.
     unannounced: RefCell<BTreeSet<Partition>>,
     fence: fence::Fence,
+    older_writers: older_writers::OlderWriters,
     doubts: recovery::Doubts,
     deferred: recovery::Deferred,
     intake: recovery::Intake,
@@ -151,6 +156,7 @@ impl Holder {
     ) -> Rc<Self> {
         let holder = Rc::new(Self {
             fence: fence::Fence::default(),
+            older_writers: older_writers::OlderWriters::default(),
             doubts: recovery::Doubts::default(),
             deferred: recovery::Deferred::default(),
             intake: recovery::Intake::new(peers.rt()),
@@ -227,6 +233,7 @@ impl Holder {
     /// Recovers, mends and scrubs for as long as the node lives. Call it once the node has an epoch.
     pub fn run(self: &Rc<Self>, auditor: Rc<dyn Auditor>) {
         let rt = self.peers.rt();
+        self.older_writers.set_auditor(&auditor);
         rt.spawn(self.clone().follow_epochs());
         rt.spawn(self.clone().follow_drives());
         rt.spawn(self.clone().follow_fetches());

@@ -64,7 +64,11 @@ impl Holder {
         Ok(())
     }
 
-    pub(crate) async fn merge(self: Rc<Self>, _: NodeId, merge: Merge) -> Result<(), NotStored> {
+    pub(crate) async fn merge(self: Rc<Self>, from: NodeId, merge: Merge) -> Result<(), NotStored> {
+        let disks = merge.changes.iter().map(|change| change.object.disk);
+        if self.is_older(from) && !Box::pin(self.older_writers.may_change(disks)).await {
+            return Err(NotStored::TryAgain);
+        }
         if !self.fence.is_listed(&self.peers) || self.peers.is_fenced_off(merge.epoch) {
             return Err(NotStored::TryAgain);
         }
@@ -136,11 +140,12 @@ impl Holder {
         })
     }
 
-    pub(crate) async fn free(self: Rc<Self>, _: NodeId, Free(garbage): Free) {
+    pub(crate) async fn free(self: Rc<Self>, from: NodeId, Free(garbage): Free) {
         // A host that has rebooted audits all its copies anyway.
         if !self.fence.is_listed(&self.peers) {
             return;
         }
+        let garbage = if self.is_older(from) { Box::pin(self.vet(garbage)).await } else { garbage };
         futures::future::join_all(garbage.into_iter().map(|garbage| self.discard(garbage))).await;
     }
 

@@ -7,6 +7,7 @@ use std::collections::BTreeSet;
 
 use kelpie_env::sabotage::{Rule, broken};
 use kelpie_epoch::{Feature, View};
+use kelpie_peers::Peers;
 use kelpie_types::{COPIES, NodeId, Position};
 use serde::{Deserialize, Serialize};
 
@@ -43,6 +44,13 @@ impl Fork {
 pub fn may_miss_forks(view: &View, node: NodeId, me: NodeId) -> bool {
     let is_wary = |node| view.has_release_with(node, Feature::WaryKeepers.format());
     view.releases.contains_key(&node) && !is_wary(node) && is_wary(me) && !broken(Rule::TrustOlderNodes)
+}
+
+/// Whether the simulator has this node do without what 0.3.0 lacks: the rules for forks here, those for giving out and
+/// believing marks, and a writer's confirmation in each epoch.
+pub fn acts_as_older(peers: &Peers) -> bool {
+    broken(Rule::OlderNodesVoidCopies)
+        && !peers.view().has_release_with(peers.me(), Feature::WaryKeepers.format())
 }
 
 impl Standing {
@@ -82,33 +90,48 @@ impl Answers {
         !self.acts_as_older && self.roster.as_ref().is_some_and(|roster| !roster.survives(is_lost))
     }
 
-    /// A keeper of 0.3.0 that has run on through a restore notes the log as stranded at its own end, and keeps that note
-    /// when it is upgraded. So while the format admits one, the restored keepers' notes are the only ones that count.
-    /// Those keepers are known by having lost their seats, which outlasts their reboots and the notes of copies.
-    fn notes_of_the_restored(&self, branch: BranchId) -> Option<Vec<Stranding<LogEnd>>> {
-        if self.view.allows(Feature::WaryKeepers) || self.acts_as_older || broken(Rule::TrustOlderNodes) {
-            return None;
+    /// Where the branch ended, by the earliest of the signs. An end that is too early only costs an operator's choice.
+    fn stranded_at(&self, branch: BranchId) -> Option<LogEnd> {
+        let by_all = self.end_by_all_notes(branch);
+        if self.acts_as_older || broken(Rule::TrustOlderNodes) {
+            return by_all;
         }
+        [by_all, self.end_by_the_unseated(branch), self.end_by_a_salvage(branch)].into_iter().flatten().min()
+    }
+
+    /// Nothing fences a stranded log's writer, so its records may go on arriving after the note was made.
+    fn end_by_all_notes(&self, branch: BranchId) -> Option<LogEnd> {
+        let proven = self.by_node.values().filter(|it| it.is_on(branch) && it.is_unstopped());
+        let proven = proven.filter(|_| !self.is_lost_to_a_restore());
+        Stranding::end_of(branch, self.by_node.values().filter_map(|it| it.stranding))
+            .map(|noted| proven.map(|it| it.end).fold(noted, Ord::max))
+            .or_else(|| self.restored_to(branch))
+    }
+
+    /// A keeper that has run on through a restore has no say against three that were restored. It may have no note yet,
+    /// or one of 0.3.0's, which is at its own end and outlasts every upgrade. The restored keepers are known by having
+    /// lost their seats, which outlasts their reboots and the notes of copies.
+    fn end_by_the_unseated(&self, branch: BranchId) -> Option<LogEnd> {
         let roster =
             self.roster.as_ref().filter(|it| !it.survives(|seat| self.trust(seat) == Trust::Lost))?;
         let has_seat = |it: Seat| roster.all_seats().any(|seat| seat.tenure == it.tenure);
         let unseated = self.by_node.values().filter(|it| it.is_on(branch) && !it.seat.is_some_and(has_seat));
         let notes =
             unseated.filter_map(|it| it.stranding).filter(|it| it.is_of_copy() || it.branch == branch);
-        Some(Vec::from_iter(notes)).filter(|notes| notes.len() >= COPIES)
+        (notes.clone().count() >= COPIES).then_some(())?;
+        Stranding::end_of(branch, notes).or_else(|| self.restored_to(branch))
     }
 
-    /// Nothing fences a stranded log's writer, so its records may go on arriving after the note was made.
-    fn stranded_at(&self, branch: BranchId) -> Option<LogEnd> {
-        let proven = self.by_node.values().filter(|it| it.is_on(branch) && it.is_unstopped());
-        let proven = proven.filter(|_| !self.is_lost_to_a_restore());
-        self.notes_of_the_restored(branch)
-            .map_or_else(
-                || Stranding::end_of(branch, self.by_node.values().filter_map(|it| it.stranding)),
-                |notes| Stranding::end_of(branch, notes.into_iter()),
-            )
-            .map(|noted| proven.map(|it| it.end).fold(noted, Ord::max))
-            .or_else(|| self.restored_to(branch))
+    /// A salvage that is cut short has seated only the side that was kept, and any takeover may finish it. That one must
+    /// not take up what was given up.
+    fn end_by_a_salvage(&self, branch: BranchId) -> Option<LogEnd> {
+        let roster = self.roster.as_ref().filter(|it| it.ancestry.salvages() > branch.salvages)?;
+        (branch == self.branch).then_some(())?;
+        let seated = roster.all_seats().filter_map(|it| self.standing_of(it)).filter(|it| it.is_on(branch));
+        let seated = Vec::from_iter(seated);
+        // A keeper that the log had left may have more than any seat, and then the notes allow for that.
+        let notes = seated.iter().filter_map(|it| it.stranding).filter(|it| it.branch == branch);
+        seated.iter().map(|it| it.end).chain(notes.map(|it| it.end).min()).max()
     }
 
     fn restored_to(&self, branch: BranchId) -> Option<LogEnd> {

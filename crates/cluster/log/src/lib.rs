@@ -45,7 +45,7 @@ pub use claim::{Claim, ClaimOf};
 use confirmer::Confirmer;
 pub use create::CreateError;
 use dispatcher::Dispatcher;
-pub use forks::{Fork, may_miss_forks};
+pub use forks::{Fork, acts_as_older, may_miss_forks};
 use hints::Hints;
 use incumbent::Writers;
 pub use keeper::{Keeper, KeeperReport, KeptLog, KnownRoster, Tenure};

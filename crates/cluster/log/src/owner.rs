@@ -3,11 +3,12 @@
 use std::time::Duration;
 
 use kelpie_env::Instant;
-use kelpie_epoch::Nodes;
+use kelpie_epoch::{Feature, Nodes};
 use kelpie_peers::{ByWayOf, Call, CallError, WhileAlive};
 use kelpie_types::{LogId, NodeId};
 
 use crate::answers::Trust;
+use crate::forks::acts_as_older;
 use crate::messages::{Ask, ReadMark};
 use crate::poll::Purpose;
 use crate::record::Mark;
@@ -198,8 +199,11 @@ impl Logs {
     /// Some committed checkpoint of the log, most likely the newest, and never one of an undone history.
     pub async fn read_mark(&self, log: LogId) -> Result<Mark, Unavailable> {
         let read = ReadMark { log, only_if_seated: true };
+        // A keeper of 0.3.0 rules a restore out only once after each start.
+        let may_be_unwary = !self.peers().view().allows(Feature::WaryKeepers);
+        let is_in_doubt = (may_be_unwary || self.may_have_been_restored()) && !acts_as_older(self.peers());
         let mark = self.find_mark(read).await?;
-        if !self.may_have_been_restored() {
+        if !is_in_doubt {
             return Ok(mark);
         }
         // Its keeper may have run on through this node's restore, and have no way to know yet.
@@ -212,6 +216,12 @@ impl Logs {
         }
         // The first mark won't do even if its keeper is among these, which a salvage may have seated since.
         self.read_mark_from_any(trusted, read).await?.1.ok_or(Unavailable)
+    }
+
+    /// Whether so many keepers answer as their seats that the log hasn't gone back since its last writer began.
+    pub async fn rules_out_restore(&self, log: LogId) -> bool {
+        let answers = self.poll(log, Purpose::Probe).await;
+        answers.roster.as_ref().is_some_and(|it| !it.provisional) && !answers.may_have_gone_back()
     }
 
     /// An anchor misses a restore that changed only the store. Once an epoch lists the reboot, the keepers can tell.

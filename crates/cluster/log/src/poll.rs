@@ -4,12 +4,12 @@ use std::time::Duration;
 
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
-use kelpie_env::sabotage::{Rule, broken};
-use kelpie_epoch::{Feature, Member, Sickness, State};
+use kelpie_epoch::{Member, Sickness, State};
 use kelpie_peers::{Call, CallError, Reliable};
 use kelpie_types::{KEEPERS, LogId, NodeId, Set};
 
 use crate::answers::{Answers, Verdict};
+use crate::forks::acts_as_older;
 use crate::messages::{Ask, AskWithEnd};
 use crate::record::Generation;
 use crate::{Logs, PATIENCE};
@@ -80,8 +80,7 @@ impl Logs {
         let durable = purpose == Purpose::Verify;
         let view = self.peers().view();
         let mut answers = Answers::new(log, view.clone(), fence.is_some());
-        answers.acts_as_older = broken(Rule::OlderNodesVoidCopies)
-            && !view.has_release_with(self.peers().me(), Feature::WaryKeepers.format());
+        answers.acts_as_older = acts_as_older(self.peers());
         let mut asked = Set::default();
         let mut calls = FuturesUnordered::new();
         let mut to_ask = self.0.keeper_hints.get(log).unwrap_or_default().into_vec();

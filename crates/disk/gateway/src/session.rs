@@ -147,7 +147,7 @@ impl Session {
     pub async fn confirmed_view(&self, peers: &Peers) -> Rc<View> {
         loop {
             let view = peers.view();
-            if self.confirmed_in.get() == view.number {
+            if self.confirmed_in.get() == view.number || kelpie_log::acts_as_older(peers) {
                 return view;
             }
             match self.writer.confirm().await {

@@ -8,6 +8,9 @@
 //!
 //! Its node's keeper has an undone checkpoint, by which the holder's audit would free a restored block:
 //! `Logs::read_mark` and `Keeper::rule_out_restore`. The holder's anchor may have missed the restore.
+//!
+//! A survivor of 0.3.0 is confirmed in no epoch, and its keeper asks the others only once. So the holder must ask them
+//! itself: `holder/src/older_writers.rs`.
 
 use stateright::{Model, Property};
 
@@ -32,34 +35,50 @@ pub enum Rule {
     UnlistedHolderAsks,
     /// A keeper gives one out only if they have answered it in its present era.
     KeeperAsksInEachEra,
+    /// While the format admits 0.3.0, a listed holder too believes a checkpoint only if they answer.
+    HolderAsksInOlderFormat,
+    /// It takes a change from a writer of 0.3.0 only if they have answered it since its start.
+    HolderAsksForOlderWriter,
 }
 
-pub const SUITE: Suite<(), Rule> = Suite {
-    quick: &[()],
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Survivor {
+    Current,
+    Older,
+}
+
+pub const SUITE: Suite<Survivor, Rule> = Suite {
+    quick: &[Survivor::Current, Survivor::Older],
     deep: &[],
     needed: &[
-        (Rule::ConfirmInEachEpoch, ()),
-        (Rule::RefuseWhileUnlisted, ()),
-        (Rule::RefuseEarlierEpochs, ()),
-        (Rule::BriefAfterOldSet, ()),
-        (Rule::HearOldSetBeforeErasing, ()),
-        (Rule::KeeperAsks, ()),
-        (Rule::UnlistedHolderAsks, ()),
-        (Rule::KeeperAsksInEachEra, ()),
+        (Rule::ConfirmInEachEpoch, Survivor::Current),
+        (Rule::RefuseWhileUnlisted, Survivor::Current),
+        (Rule::RefuseEarlierEpochs, Survivor::Current),
+        (Rule::BriefAfterOldSet, Survivor::Current),
+        (Rule::HearOldSetBeforeErasing, Survivor::Current),
+        (Rule::KeeperAsks, Survivor::Current),
+        (Rule::UnlistedHolderAsks, Survivor::Current),
+        (Rule::KeeperAsksInEachEra, Survivor::Current),
+        (Rule::HolderAsksInOlderFormat, Survivor::Older),
+        (Rule::HolderAsksForOlderWriter, Survivor::Older),
     ],
     harmless: &[],
     hunt: Search::BreadthFirst,
-    name: |()| "late writers",
+    name: |survivor| match survivor {
+        Survivor::Current => "late writers",
+        Survivor::Older => "late writers of 0.3.0",
+    },
     explore,
 };
 
 const EPOCHS: u8 = 4;
 
-fn explore((): (), without: Option<Rule>, search: Search) -> Report {
-    check(LateWriters { without }, search)
+fn explore(survivor: Survivor, without: Option<Rule>, search: Search) -> Report {
+    check(LateWriters { is_older: survivor == Survivor::Older, without }, search)
 }
 
 struct LateWriters {
+    is_older: bool,
     without: Option<Rule>,
 }
 
@@ -90,6 +109,8 @@ struct State {
     /// The other keepers have answered the survivor's, and whether that was in that era.
     has_heard_peers_in_new_era: Option<bool>,
     has_freed_after_reboot: bool,
+    /// The keepers have answered the holder since it last started.
+    has_holder_heard: bool,
 }
 
 impl State {
@@ -120,6 +141,8 @@ enum Action {
     Erase,
     /// The survivor's keeper asks the others, and enough of them answer.
     HearPeers,
+    /// The same for the holder.
+    HolderHears,
     /// The holder reads the survivor's checkpoint, and frees what that doesn't name.
     Audit,
     /// Only the holder does, and nothing is undone.
@@ -153,6 +176,7 @@ impl Model for LateWriters {
             actions.extend(state.listed_in.is_none().then_some(Action::List));
         }
         actions.extend([Action::Confirm, Action::HearPeers].into_iter().filter(|_| !state.is_restored));
+        actions.extend((self.is_older && !state.is_restored).then_some(Action::HolderHears));
         actions.push(Action::Audit);
         actions.extend((0..=EPOCHS).filter(|epoch| state.in_flight >> epoch & 1 == 1).map(Action::Arrive));
     }
@@ -169,10 +193,13 @@ impl Model for LateWriters {
             Action::Learn => state.writer_s_epoch = state.newest_epoch,
             Action::Confirm => state.confirmed_in = Some(state.writer_s_epoch),
             Action::Send => {
-                self.require(Rule::ConfirmInEachEpoch, state.confirmed_in == Some(state.writer_s_epoch))?;
+                let is_confirmed = state.confirmed_in == Some(state.writer_s_epoch);
+                self.require(Rule::ConfirmInEachEpoch, is_confirmed || self.is_older)?;
                 state.in_flight |= 1 << state.writer_s_epoch;
             }
+            Action::HolderHears => state.has_holder_heard = true,
             Action::Arrive(epoch) => {
+                self.require(Rule::HolderAsksForOlderWriter, state.has_holder_heard || !self.is_older)?;
                 match state.listed_in {
                     None => self.require(Rule::RefuseWhileUnlisted, false)?,
                     Some(listed_in) => self.require(Rule::RefuseEarlierEpochs, epoch >= listed_in)?,
@@ -186,7 +213,9 @@ impl Model for LateWriters {
                 self.require(Rule::BriefAfterOldSet, state.is_move_stored)?;
                 state.is_overwritten |= state.is_restored;
             }
-            Action::Reboot => (state.has_rebooted, state.listed_in) = (true, None),
+            Action::Reboot => {
+                (state.has_rebooted, state.listed_in, state.has_holder_heard) = (true, None, false)
+            }
             Action::GoBack => state.take_keeper_back(),
             Action::HearOldSet => state.has_heard_old_set = true,
             Action::Erase => {
@@ -203,12 +232,13 @@ impl Model for LateWriters {
                 (state.era_begins_in.is_none() || state.is_writer_in_new_era()).then_some(())?;
                 self.require(Rule::UnlistedHolderAsks, state.listed_in.is_some() || !state.is_restored)?;
                 let is_of_this_era = state.has_heard_peers_in_new_era? == state.is_writer_in_new_era();
-                self.require(Rule::KeeperAsksInEachEra, is_of_this_era)?;
+                self.require(Rule::KeeperAsksInEachEra, is_of_this_era || self.is_older)?;
+                self.require(Rule::HolderAsksInOlderFormat, !(self.is_older && state.is_restored))?;
                 state.is_overwritten |= state.is_restored;
                 state.has_freed_after_reboot |= state.has_rebooted;
             }
             Action::Restore => {
-                (state.is_restored, state.listed_in) = (true, None);
+                (state.is_restored, state.listed_in, state.has_holder_heard) = (true, None, false);
                 state.take_keeper_back();
             }
         }

@@ -62,7 +62,9 @@ impl Keeper {
             return Standing { epoch, is_unlisted, room, ..Standing::default() };
         };
         // 0.3.0 heeds no refusal in a salvage, but waits for the silent, and takes an impossible answer for silence.
-        if ask.fence.is_some() && kept.fork().is_some() && may_miss_forks(&view, from, self.peers.me()) {
+        // A note is enough, since no look may have found the fork since this keeper's start, or its last roster.
+        let may_be_forked = kept.fork().is_some() || kept.duty.stranding.is_some();
+        if ask.fence.is_some() && may_be_forked && may_miss_forks(&view, from, self.peers.me()) {
             return Standing {
                 promised: Generation { round: u64::MAX, ..kept.duty.promised },
                 ..Standing::default()

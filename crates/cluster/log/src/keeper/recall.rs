@@ -13,6 +13,7 @@ use kelpie_wal::{Key, ReadError};
 use super::Keeper;
 use super::kept::{Kept, MARK};
 use crate::PATIENCE;
+use crate::forks::acts_as_older;
 use crate::messages::{Ask, ReadMark, Recall};
 use crate::record::{Mark, Payload, Record};
 use crate::roster::Roster;
@@ -75,6 +76,9 @@ impl Keeper {
         };
         let era = view.id().era;
         let is_sure = |kept: &Kept| {
+            if acts_as_older(&self.peers) {
+                return kept.has_heard_writer || kept.heard_peers_in.is_some();
+            }
             // The writer may be this node's own, and have run on too.
             ((kept.has_heard_writer && era == self.first_era) || kept.heard_peers_in == Some(era))
                 && !kept.duty.roster.as_ref().is_some_and(is_outlived)

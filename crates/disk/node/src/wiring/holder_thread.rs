@@ -113,6 +113,10 @@ impl Auditor for HolderThread {
             Some(salvages.last().map_or(Position::ZERO, |salvage| salvage.intact_through()))
         }))
     }
+
+    fn rules_out_restore(&self, disk: DiskId) -> Local<'_, bool> {
+        Box::pin(self.node().ask(async move |node| node.cx.logs.rules_out_restore(disk.into()).await))
+    }
 }
 
 impl HolderThread {

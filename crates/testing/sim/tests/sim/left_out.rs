@@ -475,6 +475,28 @@ fn the_checkpoint_of_a_node_that_never_stopped_frees_no_restored_block() {
     }
 }
 
+/// Bug 4001. The restored keepers have noted the log as stranded, and no longer look like copies.
+#[test]
+fn a_reboot_just_after_the_confirmation_hides_no_fork_beside_a_node_that_never_stopped() {
+    for seed in 0..4 {
+        Cluster::simulate(seed, Layout::of(7), async |cluster| {
+            let node = save_older(&cluster, false).await;
+            let plan = Plan { stop: |_| {}, is_written_back: true, is_voter: true, ..BESIDE_ANCHORS };
+            let left_out = LeftOut::around(&cluster, node, plan).await;
+            cluster.sleep(secs(30)).await;
+            cluster.server((node + 1) % 7).administer(ClusterCommand::ConfirmVoter).await.unwrap().unwrap();
+            cluster.sleep(secs(2)).await;
+            let others = || cluster.nodes().filter(|&it| it != node);
+            others().for_each(|it| cluster.machine(it).power_cut());
+            others().for_each(|it| cluster.start(it));
+            confirm_if_asked(&cluster).await;
+            left_out.expect_a_fork(&cluster).await;
+            keep(&cluster, others()).await;
+            expect_whole(&cluster, OLDER).await;
+        });
+    }
+}
+
 // Known issue: bug 3523.
 #[test]
 #[should_panic(expected = "Some(Err(Unknown))")]
@@ -666,6 +688,7 @@ fn moving_three_folders_after_an_unanswered_write_needs_no_choice() {
 mod older_survivor {
     use kelpie_env::sabotage::{self, Rule};
     use kelpie_membership::Release;
+    use kelpie_peers::Kind;
 
     use super::*;
 
@@ -772,5 +795,195 @@ mod older_survivor {
                 expect_whole(cluster, OLDER).await;
             });
         }
+    }
+
+    async fn keep_the_backup_once_upgraded(cluster: &Cluster, left_out: &LeftOut) {
+        left_out.expect_a_fork(cluster).await;
+        upgrade(cluster, left_out.node).await;
+        administer(cluster, keep_the_backup(cluster, left_out.node)).await;
+        expect_whole(cluster, OLDER).await;
+    }
+
+    /// Bug 3890. After the reboot nothing tells the holders of their restore.
+    #[test]
+    fn its_checkpoint_frees_no_restored_block_once_the_holders_have_rebooted() {
+        const STAGED: u64 = SLOT * SLOTS;
+        for seed in 0..4 {
+            simulate(seed, async |cluster, older| {
+                let (guest, staged) =
+                    (cluster.server(older).open("disk").await.unwrap(), block(OLDER).repeat(32));
+                guest.write(STAGED, staged.clone()).await.unwrap();
+                let backups = Vec::from_iter(cluster.nodes().map(|it| cluster.machine(it).drive().copy()));
+                guest.write(STAGED, block(NEWER).repeat(21)).await.unwrap();
+                write_slots(&guest, SLOTS, NEWER).await;
+                cluster.sleep(8 * QUIET).await;
+                let others = || cluster.nodes().filter(|&it| it != older);
+                for is_restored in [true, false] {
+                    others().for_each(|it| cluster.machine(it).power_cut());
+                    for node in others().filter(|_| is_restored) {
+                        cluster.machine(node).drive().restore_volume(&backups[node]);
+                    }
+                    others().for_each(|it| cluster.start(it));
+                    confirm_if_asked(cluster).await;
+                }
+                drop(guest);
+                cluster.sleep(secs(300)).await;
+                upgrade(cluster, older).await;
+                administer(cluster, keep_the_backup(cluster, older)).await;
+                let read = open(cluster, "disk").await.read(STAGED, staged.len()).await;
+                assert!(read == Ok(staged), "the backup's last write is lost");
+                expect_whole(cluster, OLDER).await;
+            });
+        }
+    }
+
+    /// Bug 4000. Its writer is idle and its confirmations are lost, so nothing deposes it before the holders are listed.
+    #[test]
+    fn its_write_back_replaces_no_restored_block() {
+        for seed in 0..4 {
+            simulate(seed, async |cluster, older| {
+                let backups = Vec::from_iter(cluster.nodes().map(|it| cluster.machine(it).drive().copy()));
+                let guest = cluster.server(older).open("disk").await.unwrap();
+                write_slots(&guest, SLOTS, NEWER).await;
+                cluster.sleep(UNSTOPPED.last_wait).await;
+                cluster.world.lose_calls_to(Some(Kind::Confirm as u8));
+                let others = || cluster.nodes().filter(|&it| it != older);
+                others().for_each(|it| cluster.machine(it).power_cut());
+                others().for_each(|it| cluster.machine(it).drive().restore_volume(&backups[it]));
+                others().for_each(|it| cluster.start(it));
+                cluster.sleep(secs(2)).await;
+                let confirmed =
+                    cluster.server((older + 1) % 7).administer(ClusterCommand::ConfirmVoter).await;
+                assert_eq!(confirmed, Some(Ok(())));
+                cluster.sleep(secs(30)).await;
+                cluster.world.lose_calls_to(None);
+                drop(guest);
+                cluster.sleep(secs(30)).await;
+                let left_out = LeftOut { node: older, backups };
+                keep_the_backup_once_upgraded(cluster, &left_out).await;
+            });
+        }
+    }
+
+    #[test]
+    fn with_no_restore_the_holders_take_its_write_back_and_free_what_it_deletes() {
+        simulate(0, async |cluster, older| {
+            let guest = cluster.server(older).open("disk").await.unwrap();
+            write_slots(&guest, SLOTS, NEWER).await;
+            cluster.sleep(8 * QUIET).await;
+            expect_three_copies(cluster, "disk").await;
+            expect_slots(&guest, SLOTS, NEWER).await;
+            drop(guest);
+            let delete = DiskCommand::Delete { with_snapshots: false };
+            cluster.server(older).execute("disk", delete).await.unwrap();
+            cluster.until_empty(secs(10)).await;
+        });
+    }
+
+    /// Bug 3822. No look is answered in between, so it still has the note that 0.3.0 made.
+    #[test]
+    fn raising_the_format_hides_no_fork() {
+        for seed in 0..2 {
+            simulate(seed, async |cluster, older| {
+                let left_out = LeftOut::around(cluster, older, UNSTOPPED).await;
+                cluster.world.lose_calls_to(Some(Kind::AskWithEnd as u8));
+                upgrade(cluster, older).await;
+                administer(cluster, ClusterCommand::Upgrade).await;
+                cluster.sleep(secs(5)).await;
+                cluster.world.lose_calls_to(None);
+                cluster.sleep(secs(30)).await;
+                left_out.expect_a_fork(cluster).await;
+                administer(cluster, keep_the_backup(cluster, older)).await;
+                expect_whole(cluster, OLDER).await;
+            });
+        }
+    }
+
+    /// Bug 3822. Each node that tries stores the salvage's roster on its own keeper alone.
+    #[test]
+    fn a_salvage_that_is_cut_short_is_not_finished_from_its_history() {
+        for seed in 0..4 {
+            simulate(seed, async |cluster, older| {
+                let left_out = LeftOut::around(cluster, older, UNSTOPPED).await;
+                cluster.world.lose_calls_to(Some(Kind::Brief as u8));
+                let outcome = cluster.server(older).administer(keep_the_backup(cluster, older)).await;
+                cluster.world.lose_calls_to(None);
+                cluster.sleep(secs(60)).await;
+                left_out.expect_a_fork(cluster).await;
+                assert_eq!(outcome, Some(Err(kelpie_node_api::Error::Unknown)));
+                keep_the_backup_once_upgraded(cluster, &left_out).await;
+            });
+        }
+    }
+
+    /// Restores all but one of the `older` nodes that `choose` picks from the disk's keepers and its first slot's homes.
+    /// Those go back with their anchors, since 0.3.0 has none. Then every host is rebooted into this release.
+    fn restore_older_hosts_too(is_written_back: bool, choose: fn(&[usize], &[usize]) -> Option<Vec<usize>>) {
+        sabotage::set(&[Rule::OlderNodesVoidCopies]);
+        Cluster::simulate(0, Layout { newest_format: 11, ..Layout::of(7) }, async |cluster| {
+            let (survivor, older) = loop {
+                let survivor = save_older(&cluster, false).await;
+                let (keepers, homes) = locate(&cluster, "disk").await;
+                if let Some(older) = choose(&keepers, &homes).filter(|it| it.contains(&survivor)) {
+                    break (survivor, older);
+                }
+                execute(&cluster, "disk", DiskCommand::Delete { with_snapshots: false }).await;
+            };
+            let start = |node| {
+                cluster.newest_format.set(if older.contains(&node) {
+                    11
+                } else {
+                    Release::this().newest_format
+                });
+                cluster.start(node);
+            };
+            for node in cluster.nodes().filter(|it| !older.contains(it)) {
+                cluster.machine(node).kill();
+                start(node);
+                cluster.sleep(secs(20)).await;
+            }
+            cluster.until_healthy(RECOVERY).await;
+            let backups = Vec::from_iter(cluster.nodes().map(|it| cluster.machine(it).drive().copy()));
+            let guest = cluster.server(survivor).open("disk").await.unwrap();
+            write_slots(&guest, SLOTS, NEWER).await;
+            cluster.sleep(if is_written_back { 8 * QUIET } else { UNSTOPPED.last_wait }).await;
+            drop(guest);
+            let others = || cluster.nodes().filter(|&it| it != survivor);
+            others().for_each(|it| cluster.machine(it).power_cut());
+            for node in others() {
+                let put_back = if older.contains(&node) { Drive::restore } else { Drive::restore_volume };
+                put_back(&cluster.machine(node).drive(), &backups[node]);
+                start(node);
+            }
+            confirm_if_asked(&cluster).await;
+            cluster.sleep(secs(300)).await;
+            cluster.newest_format.set(Release::this().newest_format);
+            for &node in &older {
+                upgrade(&cluster, node).await;
+            }
+            if cluster.server(survivor).open("disk").await.is_err() {
+                administer(&cluster, keep_the_backup(&cluster, survivor)).await;
+            }
+            let read = open(&cluster, "disk").await.read(0, BLOCK).await;
+            assert!(read.is_ok(), "a restored block is unreadable");
+            assert!(read == Ok(block(OLDER)), "undone writes are back");
+        });
+        sabotage::set(&[]);
+    }
+
+    // Known issue: bug 3822.
+    #[test]
+    #[should_panic(expected = "undone writes are back")]
+    fn it_brings_nothing_back_beside_two_restored_keepers_of_its_release() {
+        restore_older_hosts_too(false, |keepers, _| Some(keepers[..3].to_vec()));
+    }
+
+    // Known issue: bug 3822. Three keepers show the fork.
+    #[test]
+    #[should_panic(expected = "a restored block is unreadable")]
+    fn it_costs_no_block_whose_restored_homes_run_its_release() {
+        restore_older_hosts_too(true, |keepers, homes| {
+            (keepers.iter().filter(|it| !homes.contains(it)).count() >= 3).then(|| homes.to_vec())
+        });
     }
 }
