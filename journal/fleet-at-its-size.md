@@ -126,3 +126,8 @@ The large run held its machines for 26 minutes, which is 856 core-hours.
 - **`--repair-after 15s` made the slow hosts go out,** and so added to the repair that it was meant to show.
 
 Before the next large run, bugs 3700 to 3703 should be repeated in the simulator and fixed, and 3705 too, or its audit won't end either.
+
+## Sixty hosts on one machine
+
+**The questions.** The large run left three. Does repair keep up under load while a tenth of the hosts are slow, now that bugs 3700 to 3702 have been worked on? What does each fault add to the p99 of a fleet that has no other trouble? And does the audit pass when it runs to its end?
+None needs the fleet's whole rate, but each needs more nodes than 8 cores hold. So one VM of 32 cores runs them, with 60 hosts of one node.

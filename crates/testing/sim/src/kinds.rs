@@ -1,4 +1,4 @@
-//! The kinds of seed, and how many of each CI runs.
+//! The kinds of seed, and how many of each the sweep has.
 
 /// Each but the first is named for its flag of `kelpie-sim`, whose help says what it adds.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, strum::IntoStaticStr)]
@@ -22,7 +22,7 @@ impl Kind {
     }
 }
 
-/// CI runs so many seeds of each kind, from 0, on any machine. The kinds with the longest seeds come first, so that
+/// A release must pass so many seeds of each kind, from 0. The kinds with the longest seeds come first, so that
 /// no core waits for one at the end.
 pub const SWEEP: &[(Kind, u64)] = &[
     (Kind::Runs, 128),

@@ -22,11 +22,11 @@ struct Arguments {
     /// Run these seeds, such as 0..1000, and list those that fail.
     #[arg(long, value_parser = parse_range, group = "which")]
     seeds: Option<Range<u64>>,
-    /// Run the seeds of every kind that CI runs, or only this percentage of them.
+    /// Run the sweep's seeds of every kind, or only this percentage of them.
     #[arg(long, value_name = "PERCENT", group = "which", conflicts_with = "Additions")]
     #[arg(num_args = 0..=1, default_missing_value = "100", value_parser = clap::value_parser!(u64).range(1..=100))]
     sweep: Option<u64>,
-    /// Begin each kind of the sweep at this seed, to hunt among seeds that CI doesn't run.
+    /// Begin each kind of the sweep at this seed, to hunt among seeds that no stage runs.
     #[arg(long, default_value = "0", conflicts_with_all = ["seed", "seeds"])]
     from: u32,
     /// How many seeds to run at once [default: one for each core].
