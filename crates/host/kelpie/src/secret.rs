@@ -1,13 +1,14 @@
 //! The files that hold a secret: making them, reading them, and keeping them from other users.
 
 use std::fs::File;
-use std::io::Write;
+use std::io::{ErrorKind, Write};
 use std::os::unix::fs::{OpenOptionsExt, PermissionsExt};
 use std::path::{Path, PathBuf};
 
 use kelpie_client::{Client, Credential, Key};
 use kelpie_os::Secret;
-use rustix::fs::{FileType, Mode, fchmod, fstat};
+use rustix::fs::{FileType, Mode, fchmod, fstat, fsync, syncfs};
+use rustix::io::Errno;
 
 use crate::error::{Context, Result};
 use crate::output;
@@ -36,6 +37,26 @@ pub fn write_new_secret(path: &Path) -> std::io::Result<()> {
     let mut file = File::options().write(true).create_new(true).mode(0o600).open(path)?;
     writeln!(file, "{}", Secret::generate().reveal())?;
     file.sync_all()
+}
+
+/// Makes a file that somebody else has written outlast a power cut, with its name. It must not be a pipe.
+pub fn sync_secret(path: &Path) -> std::io::Result<()> {
+    let sync = |file: &File| match fsync(file) {
+        // A file system that is read-only, as a container's secrets are, has nothing to save.
+        Err(Errno::ROFS | Errno::INVAL) => Ok(()),
+        outcome => outcome,
+    };
+    let file = File::open(path)?;
+    sync(&file)?;
+    // They differ if it is a link.
+    for name in [std::path::absolute(path)?, path.canonicalize()?] {
+        match File::open(name.parent().expect("a file is in a folder")) {
+            // The node may be let through a folder that it can't list.
+            Err(error) if error.kind() == ErrorKind::PermissionDenied => syncfs(&file)?,
+            folder => sync(&folder?)?,
+        }
+    }
+    Ok(())
 }
 
 pub fn read_secret(path: &Path) -> Result<Secret> {

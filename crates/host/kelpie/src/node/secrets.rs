@@ -15,7 +15,7 @@ use kelpie_membership::{HeldSecrets, Membership, OldSecret, SecretId};
 use kelpie_os::{Keyring, Secret};
 
 use crate::error::{Context, Result};
-use crate::secret::{api_key, new_secret_path, read_secret, read_secrets, warn_if_exposed};
+use crate::secret::{api_key, new_secret_path, read_secret, read_secrets, sync_secret, warn_if_exposed};
 
 const LOOK_EVERY: Duration = Duration::from_secs(1);
 const RETIRED: &str = "its secret has been retired; put the cluster's present one there";
@@ -129,12 +129,22 @@ impl Secrets {
         Ok(secret)
     }
 
-    /// The cluster may go over to the newest on this word, so a file must have that one now, or a restart would lose it.
+    /// The cluster may go over to the newest on this word, so a file must have that one now, and be synced. Otherwise a
+    /// restart or a power cut would lose it.
     async fn held_just_now(self: Rc<Self>) -> Option<HeldSecrets> {
         let files = self.read_files().await;
         let held = describe(&self.keyring.secrets());
-        let is_in_file = files.iter().any(|(_, it)| it.as_ref().is_ok_and(|it| id_of(it) == held.newest));
-        (is_in_file || held.older.is_empty()).then_some(held)
+        let has_newest =
+            files.into_iter().filter(|(_, it)| it.as_ref().is_ok_and(|it| id_of(it) == held.newest));
+        // Both, if both have it, since either may be removed next.
+        let paths = Vec::from_iter(has_newest.map(|(path, _)| path));
+        if paths.is_empty() {
+            return held.older.is_empty().then_some(held);
+        }
+        let sync =
+            move || paths.iter().try_for_each(|path| sync_secret(path).on("sync the secret file", path));
+        let synced = tokio::task::spawn_blocking(sync).await.expect("a panic aborts");
+        synced.inspect_err(|error| tracing::warn!("{error}")).ok().map(|()| held)
     }
 
     fn publish(&self) -> Result {

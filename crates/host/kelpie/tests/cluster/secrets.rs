@@ -123,6 +123,30 @@ fn a_new_secret_ends_with_its_files_and_the_cluster_does_not_go_over_to_it() {
     cluster.await_ok();
 }
 
+/// Bug 4100. A copy of a mounted file system's image has what a power cut would leave.
+#[test]
+fn a_new_secret_is_on_the_drive_before_the_old_one_is_retired() {
+    let mut cluster = Cluster::plan(3, &[]);
+    let [image, keys, data] =
+        [cluster.path("image"), cluster.path("keys"), cluster.data(2)].map(|it| it.display().to_string());
+    let mount = format!("mount -o loop {image} {keys}");
+    cluster.shell("mkdir keys && cp secret keys && cp secret old");
+    if cluster.try_shell(&format!("mkfs.ext4 -q -d keys image 16M && unshare --mount {mount}")).code
+        != Some(0)
+    {
+        return eprintln!("SKIPPED: only root can mount a file system");
+    }
+    // It is in the node's own mount namespace, and vanishes with it.
+    let script = format!(r#"{{ [ "$DATA" != {data} ] || {mount}; }} && exec "$@""#);
+    cluster.wrapper = ["unshare", "--mount", "sh", "-c", &script, "sh"].map(String::from).into();
+    cluster.set_flag(2, "secret-file", format!("{keys}/secret"));
+    let cluster = cluster.launch();
+    cluster
+        .shell(&format!("$KELPIE secret >secret.new && cp secret.new /proc/{}/root{keys}", cluster.pid(2)));
+    change_secret(&cluster);
+    cluster.shell("cp image cut; e2fsck -fy cut; debugfs -R 'cat secret.new' cut | cmp - secret.new");
+}
+
 /// Bug 2021.
 #[test]
 fn a_change_after_a_leak_ends_every_token_and_url_and_no_vm() {
