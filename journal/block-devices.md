@@ -29,7 +29,7 @@ Debian's 6.1.197 and 6.12.124 were read before anything was written. The trial h
 | A disconnected device that nobody has open gives its number to the next | An ended device stays configured, and numbers are taken in turn from 100,000. Six digits also let udev and LVM know a device before it has a `backend` file |
 | Requests that wait for a connection wake only for one, or for a disconnect | An ended device gets a connection that never answers, and a timeout of 1 s |
 | Unless `max_part` is 0, each opening can scan for partitions | `map` is refused then |
-| 6.12 freezes the queue to change a size or any file in `queue/` | Growing has a thread of its own. See [bug 3420](bugs/3420-node-dies-as-its-device-grows.md) |
+| 6.12 freezes the queue to change a size, or most files in `queue/` | Growing has a thread of its own. See [bug 3420](bugs/3420-node-dies-as-its-device-grows.md) |
 
 ## Memory
 
@@ -54,6 +54,8 @@ The guest has the whole cluster, since a node and its service share Unix sockets
 ## Wrong guesses
 
 - The service's unit allowed only `block-nbd` devices. systemd resolves that before `ExecStartPre` has loaded the module, so after a boot every `unmap` failed, until the service was restarted. The first run under systemd restarted it before unmapping, and passed.
+- One connection for each export isn't enough for "no reordered write", since the driver sends old requests again after newer ones. See [bug 4080](bugs/4080-resent-write-lands-on-a-later-one.md).
+- A write to `queue/io_timeout` was taken to freeze the queue on 6.12. See [bug 4140](bugs/4140-busy-device-fails-as-it-grows.md).
 - A test detached a disk while one of its three nodes was dead. Three nodes can't commit with one down.
 - A test held a device open in the guest's shell, and then started a node, which inherited that. `unmap` was right to refuse.
 

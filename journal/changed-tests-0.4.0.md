@@ -240,3 +240,11 @@ The author of the change wrote this entry.
 |---|---|
 | `left_out::older_survivor`, the four tests that it had | Their code is the same. Under their switch, the older node now also rules a restore out only once, believes any mark, and sends write-back with no confirmation, as 0.3.0 does. |
 | The model `late_writers` | It gained a scenario and two rules. The first scenario's steps and properties are the same. |
+
+## Devices, for bugs 4080 and 4140
+
+The author of the change wrote this entry.
+
+| Test | Change |
+|---|---|
+| `guests::devices::a_device_outlives_its_node_and_its_service_…` | It only gained steps, after its load has ended: an open write and a newer one across a kill of the node, and growth under a limit. The newer write is made once the queue is frozen, or after 10 s, so the step doesn't cover what is left of bug 4080. |

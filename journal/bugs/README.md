@@ -807,9 +807,9 @@ Each bug that isn't fixed is among the [known issues](../../docs/known-issues.md
 | [3910](3910-distant-writer-seems-silent.md) | a command misses a distant writer that seems silent between its answers | fixed |
 | [4000](4000-old-survivor-writes-back.md) | a writer of 0.3.0 that runs on through a restore replaces restored blocks | fixed |
 | [4001](4001-reboot-hides-a-survivors-fork.md) | a reboot just after a restore's confirmation hides the fork beside a node that ran on | fixed |
-| [4080](4080-resent-write-lands-on-a-later-one.md) | after its node's restart, a device's open write lands on top of a later one | **open** |
+| [4080](4080-resent-write-lands-on-a-later-one.md) | after its node's restart, a device's open write lands on top of a later one | **partly fixed** |
 | [4081](4081-failed-write-lands-after-a-snapshot.md) | a write that has failed takes effect after a snapshot has shown it lost | **open** |
-| [4100](4100-new-secret-is-not-synced.md) | a power cut just after `change-secret` can lose the new secret | **open** |
+| [4100](4100-new-secret-is-not-synced.md) | a power cut just after `change-secret` can lose the new secret | fixed |
 | [4101](4101-watch-names-the-wrong-step.md) | after a power cut, `recovery watch` advises a command that isn't enough | **open** |
 | [4120](4120-repeat-accepts-another-disks-clone.md) | a repeated CSI or Cinder clone accepts another disk's data | fixed |
 | [4121](4121-novas-path-leads-to-another-volume.md) | after a rename, the path that Nova has kept leads to another volume | fixed |
@@ -818,5 +818,6 @@ Each bug that isn't fixed is among the [known issues](../../docs/known-issues.md
 | [4124](4124-proxmox-lists-a-draft.md) | Proxmox lists a killed import's draft as a volume | fixed |
 | [4125](4125-template-freed-under-a-reader.md) | Proxmox frees a template that another host is reading | **open** |
 | [4126](4126-a-twin-stops-other-devices.md) | one volume's twin keeps Cinder from bringing other devices back | fixed |
+| [4140](4140-busy-device-fails-as-it-grows.md) | a busy device's requests fail as it grows | fixed |
 
 <!-- End of the list. -->

@@ -1,5 +1,6 @@
 //! One mapped disk, and the two threads that look after it. Growing can wait for a reconnection, so each has its own.
 
+use std::mem::take;
 use std::os::unix::net::UnixStream;
 use std::sync::{Arc, Condvar, Mutex};
 use std::thread;
@@ -10,6 +11,7 @@ use kelpie_nbd_wire::handshake::Reply;
 use tracing::{debug, info, warn};
 
 use crate::kernel::KernelDevice;
+use crate::queue::Barrier;
 use crate::record::{self, Record, Records};
 use crate::{Error, Result, lock};
 
@@ -48,6 +50,8 @@ struct State {
     record: Record,
     /// The driver has said that the connection is dead.
     is_cut_off: bool,
+    /// It has said so since new requests were last held back.
+    has_news: bool,
     is_forgotten: bool,
     /// See [`KernelDevice::fail`].
     silent_peer: Option<UnixStream>,
@@ -65,7 +69,13 @@ pub struct Device {
 impl Device {
     pub fn start(kernel: KernelDevice, record: Record, records: Records, is_new: bool) -> Result<Arc<Self>> {
         record::link(&record.name, &kernel.path())?;
-        let state = Mutex::new(State { record, is_cut_off: false, is_forgotten: false, silent_peer: None });
+        let state = Mutex::new(State {
+            record,
+            is_cut_off: false,
+            has_news: false,
+            is_forgotten: false,
+            silent_peer: None,
+        });
         let device =
             Arc::new(Self { kernel, records, state, changed: Condvar::new(), tuning: Mutex::new(()) });
         let (link, size) = (device.clone(), device.clone());
@@ -107,7 +117,8 @@ impl Device {
     }
 
     pub fn note_cut_off(&self) {
-        lock(&self.state).is_cut_off = true;
+        let mut state = lock(&self.state);
+        (state.is_cut_off, state.has_news) = (true, true);
         self.changed.notify_all();
     }
 
@@ -161,8 +172,22 @@ impl Device {
     }
 
     fn keep_connected(&self, mut wait: Duration) {
+        let (mut barrier, mut was_away) = (Barrier::new(self.kernel.queue()), false);
         while self.rest(wait, |state| state.is_cut_off) {
-            wait = match self.reconnect() {
+            barrier.reap();
+            // At once, since requests that are let in while the node is away would be the first to reach it.
+            let has_news = take(&mut lock(&self.state).has_news);
+            if has_news {
+                self.raise(&mut barrier);
+            }
+            let outcome = self.reconnect(&mut barrier);
+            let is_away = matches!(outcome, Err(Error::NodeAway(_)));
+            // The driver's notice may have been lost, or have gone to an earlier service.
+            if is_away && !was_away && !has_news {
+                self.raise(&mut barrier);
+            }
+            was_away = is_away;
+            wait = match outcome {
                 Ok(()) => PROBE_INTERVAL,
                 Err(Error::Ended) => match self.fail() {
                     Ok(()) => {
@@ -177,19 +202,27 @@ impl Device {
         }
     }
 
+    /// A failure doesn't stop the reconnection, since a host that is too short of memory for it may need just that.
+    fn raise(&self, barrier: &mut Barrier) {
+        if let Err(cause) = barrier.raise() {
+            warn!(disk = self.record().name, %cause, "cannot keep a device's new requests behind its open ones");
+        }
+    }
+
     fn report(&self, cause: &Error, wait: Duration) -> Duration {
         debug!(disk = self.record().name, %cause, "a device got no new connection");
         wait
     }
 
     /// The node opens an export only once it has closed the last connection and ended its requests. So nothing that was
-    /// sent on that can land on top of what is sent on this.
-    fn reconnect(&self) -> Result {
+    /// sent on that can land on top of what is sent on this, until the driver sends it again.
+    fn reconnect(&self, barrier: &mut Barrier) -> Result {
         let record = self.record();
         if record.is_ended {
             return Err(Error::Ended);
         }
         let (connection, _) = open(&record)?;
+        self.raise(barrier);
         // If the driver has yet to find the old one dead, it drops this one, and its notice comes after this.
         lock(&self.state).is_cut_off = false;
         let given = self.kernel.reconnect(&connection);

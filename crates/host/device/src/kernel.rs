@@ -13,6 +13,7 @@ use kelpie_node_api::{PATIENCE, SECTOR_SIZE};
 use rustix::io::Errno;
 
 use crate::netlink::{Command, Driver, Setting};
+use crate::queue::Queue;
 use crate::{Error, Result, if_present};
 
 /// Six digits, so that rules for udev and LVM can tell these from other NBD devices before anything has read them.
@@ -117,13 +118,13 @@ impl KernelDevice {
         self.change(&[&WAIT_FOR_EVER[..], &[Setting::RemoveOnClose(false)]].concat())
     }
 
-    /// On newer kernels this waits for the requests that are under way, so it must not hold up a reconnection.
+    /// This can wait for the requests that are under way, so it must not hold up a reconnection.
     pub fn hasten_resending(&self) -> Result {
-        self.set_request_timer(RESEND_AFTER)
+        Ok(self.queue().set_request_timer(RESEND_AFTER)?)
     }
 
-    fn set_request_timer(&self, time: Duration) -> Result {
-        Ok(fs::write(sysfs(self.number, "queue/io_timeout"), time.as_millis().to_string())?)
+    pub fn queue(&self) -> Queue {
+        Queue(sysfs(self.number, "queue"))
     }
 
     pub fn reconnect(&self, connection: &UnixStream) -> Result {
@@ -135,8 +136,9 @@ impl KernelDevice {
     /// netlink for good. So for that moment requests can time out.
     pub fn grow(&self, size: u64) -> Result {
         let limit = PATIENCE.as_secs();
-        // Where that matters, this returns only when every request with the short timer has ended.
-        self.set_request_timer(PATIENCE)?;
+        self.queue().set_request_timer(PATIENCE)?;
+        // From the next step on, a request that still had the short timer would end the connection.
+        self.queue().drain()?;
         self.change(&[Setting::RequestTimeout(limit), Setting::ReconnectTimeout(limit)])?;
         let grown = self.change(&[Setting::Size(size)]);
         self.change(&WAIT_FOR_EVER).and(grown).and_then(|()| self.hasten_resending())

@@ -5,12 +5,14 @@
 //! `journal/block-devices.md` has the reasons.
 //!
 //! `server` takes the node's orders, and `service` carries them out. Each `device` has a `record`, by which a later
-//! process of the service takes it up. `kernel` and `netlink` drive the driver, and `host` has what must hold around it.
+//! process of the service takes it up. `kernel`, `netlink` and `queue` drive the driver, and `host` has what must hold
+//! around it.
 
 mod device;
 mod host;
 mod kernel;
 mod netlink;
+mod queue;
 mod record;
 mod server;
 mod service;

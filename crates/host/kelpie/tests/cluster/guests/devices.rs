@@ -88,9 +88,43 @@ fn a_device_outlives_its_node_and_its_service_with_no_error_or_stale_block() {
     host.kelpie("disk map files");
     host.run("e2fsck -fn /dev/kelpie/files && mount -t ext4 /dev/kelpie/files /mnt && md5sum </mnt/before | cmp - /run/sum");
 
+    // A write that was open when the node died stays under one that is made while the node is away. Services may come
+    // and go meanwhile.
+    let write = |text: &str| {
+        format!(
+            "(echo {text} | dd of=/dev/kelpie/raw bs=4096 oflag=direct conv=sync,fsync; echo $? >/run/{text}) 2>/dev/null &"
+        )
+    };
+    let service_starts = || host.run("grep -c started /host/service.log");
+    for restarts in [0, 2] {
+        host.run("rm -f /run/older /run/newer; signal STOP n0");
+        host.run(&write("older"));
+        host.await_true(&format!("awk '{{ exit $2 == 0 }}' {raw}/inflight"));
+        host.run("end KILL n0; await_barrier raw");
+        for _ in 0..restarts {
+            let before = service_starts();
+            host.run("end KILL service; start_service");
+            until("the service's start", service_starts, |now| *now != before);
+        }
+        host.run(&write("newer"));
+        host.run("start_node 0");
+        host.await_true("test -s /run/older -a -s /run/newer");
+        assert_eq!(host.run("echo $(cat /run/older /run/newer)"), "0 0");
+        let found = host.run("dd if=/dev/kelpie/raw bs=4096 count=1 iflag=direct status=none | head -n 1");
+        assert_eq!(found, "newer", "after {restarts} restarts of the service");
+    }
+
     // Trims and flushes reach the node.
     host.run("blkdiscard /dev/kelpie/raw && head -c 5242880 /dev/zero | cmp - /dev/kelpie/raw");
     assert_ne!(host.run(&format!("awk '{{ print $16 }}' {}/stat", sysfs(&host, "files"))), "0");
+
+    // It grows while requests wait for longer than the driver's timer. Bug 4140 needed Linux 6.12.
+    host.kelpie("disk limit raw --iops 2");
+    let slow = "dd if=/dev/zero of=/dev/kelpie/raw bs=4096 count=1 oflag=direct status=none seek=$((2 * i))";
+    host.run(&format!("for i in $(seq 32); do ({slow}; echo $? >>/run/slow) 2>/dev/null & done"));
+    host.kelpie("disk resize raw --size 6M");
+    host.await_true("test $(blockdev --getsize64 /dev/kelpie/raw) = 6291456 -a $(wc -l </run/slow) = 32");
+    assert_eq!(host.run("sort -u /run/slow"), "0");
     assert_eq!(host.attempt("dmesg | grep 'I/O error'"), (1, String::new()));
 }
 

@@ -51,6 +51,19 @@ end() {
     wait "$(cat "/run/$2.pid")" || true
 }
 
+# Gives the service time to hear that a disk's connection has died, and to hold new requests back. It never fails, so
+# that the data is what a test judges.
+await_barrier() {
+    device=$(readlink "/dev/kelpie/$1")
+    for _ in $(seq 20); do
+        for writer in $(pidof echo); do
+            readlink "/proc/$writer/fd/1" | grep -q "/${device##*/}/" &&
+                grep -qs freeze_queue "/proc/$writer/wchan" && return
+        done
+        sleep 0.5
+    done
+}
+
 hold_open() {
     { sleep 9999 & } 7<"$1"
     echo $! >/run/user.pid
