@@ -1,10 +1,6 @@
 # Bug 4100: a power cut just after `change-secret` can lose the new secret
 
-Status: open.
-
-Harm: stop.
-
-Known issue: **Power cuts.** If the power fails within about half a minute of `kelpie cluster change-secret`, and `secret.new` wasn't synced, that file can be empty afterwards, and its node exits with "its secret has been retired". Sync it first, as the manual's commands do. If every copy is lost, put one new secret on every host, and recreate the tokens. No data is lost. No test repeats it.
+Status: fixed.
 
 ## How it showed
 
@@ -22,9 +18,12 @@ After the first, one fresh secret in every host's `/etc/kelpie/secret` brought t
 
 ## Cause
 
-`Secrets::held_just_now` tells the cluster that a file has the newest secret, so that a restart won't lose it. It only reads the file, which may be in the page cache alone. The epoch that retires the old secret is then synced.
+`Secrets::held_just_now` told the cluster that a file has the newest secret, so that a restart won't lose it. It only read the file, which may be in the page cache alone. The epoch that retires the old secret is then synced.
 
 ## Fix
 
-Untried: sync that file and its directory in `held_just_now`, and answer `None` if that fails. A read-only file system, such as a container's mounted secret, may refuse the sync and needs none.
-So far only the manual has changed.
+`held_just_now` syncs each file that has the newest secret, and its folder. If that fails it logs why and gives no answer, so the change is refused. A pipe is passed over, as before. `EROFS` and `EINVAL` count as success, since a read-only file system has nothing to save. If the node may not list the folder, it syncs the whole file system. Those two cases weren't run.
+
+`secrets::a_new_secret_is_on_the_drive_before_the_old_one_is_retired` gives a node its secret on a loop device, and copies the image after the change. It failed without the fix.
+
+The manual keeps its `sync`, which also covers a node of 0.3.0, and one that isn't running.
