@@ -4,7 +4,7 @@ Status: partly fixed.
 
 Harm: data.
 
-Known issue: If two writes to the same bytes of a mapped disk are both open when its node dies, the older can land last, even if the newer is then flushed. So can one that is made within moments of that death, or while `kelpie-devices` is down too. That takes a program that writes there while the first is unanswered, as when it replaces one that was killed with io_uring writes under way. Unmap and map a raw device between its users. No test repeats it.
+Known issue: If two writes to the same bytes of a mapped disk are both open when its node dies, the older can land last, even if the newer is then flushed. So can one that is made within moments of that death, or while `kelpie-devices` is down too. On kernels after 6.12, which are untested, so may any that is made before the node is back. That takes a program that writes there while the first is unanswered, as when it replaces one that was killed with io_uring writes under way. Unmap and map a raw device between its users. No test repeats it.
 
 ## How it showed
 
@@ -16,7 +16,7 @@ In an outside test, by asking what promise B2's "none that was sent before it la
 4. `dd` writes `B` to block 0 with `oflag=direct conv=fsync`, and succeeds.
 5. Block 0 reads as `A`.
 
-It did so in 3 tries of 3 on each of Linux 6.1.197 and 6.12.124. With SIGCONT for step 3, it read as `B` every time. That broke B2 as it was then worded, and through B1 also D4 and D14.
+It did so in 3 tries of 3 on each of Linux 6.1.197 and 6.12.124. With SIGCONT for step 3, it read as `B` every time. That breaks B2, and through B1 also D4 and D14.
 
 ## Cause
 
@@ -62,6 +62,10 @@ On each kernel, a frozen device came through a resize, and through a forced deta
 ## What is left
 
 Writes that are both in the kernel before the freeze have no order. If both were sent, their order was known only to the dead node and its socket. The driver sends them again by tag and timer, and a request says neither when it was made nor whether it is a repeat. So nothing at the node or the service can put them right. Only a change to the driver could, or a process on the data path that outlives the node.
+
+So B2 is still broken. The fix first reworded it to leave these cases out, and we took that back.
+
+By a second reading, kernels from about 6.18 refuse the number before they freeze, and so have the whole bug. A write to `io_timeout` would freeze those. No such kernel was tried.
 
 Whatever is made after the reconnection waits for both, a flush or a read too. So the block no longer changes after `B` has been read back.
 
