@@ -67,6 +67,8 @@ struct Room {
     write_back: Window,
     /// By [`Class`].
     in_flight: [usize; 4],
+    /// What a ping to a typical member takes, and until when that is known.
+    round_trip: (Duration, Instant),
 }
 
 struct Waiter {
@@ -124,6 +126,10 @@ impl Egress {
         !self.lock().queues[Transfer::Staging as usize].is_empty()
     }
 
+    pub(crate) fn note_round_trip(&self, round_trip: Duration, until: Instant) {
+        self.lock().room.round_trip = (round_trip, until);
+    }
+
     fn lock(&self) -> MutexGuard<'_, State> {
         self.0.lock().expect("nothing panics under this lock")
     }
@@ -152,12 +158,15 @@ impl Permit {
     fn end(self, now: Instant, tolerance: Duration) {
         let sample = Sample { bytes: self.bytes, ahead: self.ahead, took: now - self.sent_at, tolerance };
         let room = &mut self.egress.lock().room;
-        match self.class {
+        let window = match self.class {
             // It has passed their queue, and so hasn't measured it.
-            Class::Burst if room.in_flight[Class::Surge as usize] > 0 => {}
-            Class::Burst | Class::Surge => room.staging.adapt(sample),
-            Class::UrgentWriteBack | Class::WriteBack => room.write_back.adapt(sample),
-        }
+            Class::Burst if room.in_flight[Class::Surge as usize] > 0 => return,
+            Class::Burst | Class::Surge => &mut room.staging,
+            Class::UrgentWriteBack | Class::WriteBack => &mut room.write_back,
+        };
+        let (round_trip, until) = room.round_trip;
+        window.allow_for(if now < until { round_trip } else { Duration::ZERO });
+        window.adapt(sample);
     }
 }
 
@@ -189,6 +198,7 @@ impl Default for Room {
             staging: Window::new(STAGING_WINDOW_MIN, STAGING_WINDOW_MAX, 1),
             write_back: Window::new(WRITE_BACK_WINDOW_MIN, WRITE_BACK_WINDOW_MAX, WRITE_BACK_QUICK_RUN),
             in_flight: [0; 4],
+            round_trip: Default::default(),
         }
     }
 }

@@ -7,8 +7,8 @@ use std::time::Duration;
 
 /// The window widens while a transfer takes less than this many times its base delay. Otherwise it narrows.
 const DELAY_FACTOR: u32 = 2;
-/// Longer than this is a queue, whatever the base delay. A node that has taken others' queues for its base would
-/// otherwise widen at their expense, until their guests' requests failed.
+/// Longer than this is a queue, whatever the base delay, unless pings are slow too. A node that has taken others' queues
+/// for its base would otherwise widen at their expense, until their guests' requests failed.
 const DELAY_MAX: Duration = Duration::from_millis(250);
 const SMOOTHING: u32 = 8;
 /// A long transfer is slower than a short one without any queue, so each power of two has its own base delay.
@@ -25,6 +25,7 @@ pub(super) struct Window {
     quick_run: u32,
     /// So many show that the way has got shorter.
     quick_run_min: u32,
+    delay_max: Duration,
 }
 
 /// A transfer that has been stored.
@@ -40,7 +41,15 @@ pub(super) struct Sample {
 impl Window {
     pub fn new(min: usize, max: usize, quick_run_min: u32) -> Self {
         let width = (2 * min).min(max);
-        Self { width, min, max, base_delays: Default::default(), quick_run: 0, quick_run_min }
+        Self {
+            width,
+            min,
+            max,
+            base_delays: Default::default(),
+            quick_run: 0,
+            quick_run_min,
+            delay_max: DELAY_MAX,
+        }
     }
 
     pub fn width(&self) -> usize {
@@ -49,6 +58,11 @@ impl Window {
 
     pub fn min(&self) -> usize {
         self.min
+    }
+
+    /// Pings wait in no drive's queue. So what they take is the length of the way, which only a wide window fills.
+    pub fn allow_for(&mut self, round_trip: Duration) {
+        self.delay_max = DELAY_MAX.max(round_trip * DELAY_FACTOR);
     }
 
     pub fn adapt(&mut self, Sample { bytes, ahead, took, tolerance }: Sample) {
@@ -66,7 +80,7 @@ impl Window {
             *base = took * DELAY_FACTOR;
         }
         let was_in_use = 2 * (ahead + bytes) >= self.width;
-        let width = match took <= (*base * DELAY_FACTOR).max(tolerance).min(DELAY_MAX) {
+        let width = match took <= (*base * DELAY_FACTOR).max(tolerance).min(self.delay_max) {
             true if was_in_use => self.width + bytes / 2,
             true => self.width,
             false => self.width.saturating_sub(bytes / 2),
@@ -78,6 +92,17 @@ impl Window {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    /// Bug 3703.
+    #[test]
+    fn a_window_widens_on_a_way_that_pings_find_long_too() {
+        let (mut window, took) = (Window::new(1 << 20, 24 << 20, 1), Duration::from_millis(600));
+        window.allow_for(took);
+        for _ in 0..1000 {
+            window.adapt(Sample { bytes: 256 << 10, ahead: window.width(), took, tolerance: Duration::ZERO });
+        }
+        assert_eq!(window.width(), 24 << 20);
+    }
 
     /// Bug 2057.
     #[test]

@@ -33,6 +33,10 @@ const MEMORY: Duration = SLACK_MAX.saturating_mul(2);
 const PEERS_TO_LAST: usize = 8;
 const FADES_IN: Duration = Duration::from_secs(8);
 const HOT_PEER_FACTOR: u32 = 4;
+/// From one sample of the members to the next, besides the slack.
+const SAMPLING_PAUSE: Duration = Duration::from_secs(1);
+/// A sample is small, so it overrules only a median that is this many times its own.
+const SAMPLING_ERROR: u32 = 2;
 
 /// All of a node's threads share one, since those that make few calls couldn't tell by themselves.
 pub struct Congestion<Peer> {
@@ -54,6 +58,9 @@ struct RoundTrips<Peer> {
     heats: BTreeMap<Peer, Heat>,
     /// Until when some one peer counts as slow.
     hot_until: Instant,
+    /// The median round trip of members that were chosen at random, and until when it counts.
+    sample: (Duration, Instant),
+    next_sample: Instant,
 }
 
 /// A time in which the median round trip is long.
@@ -78,6 +85,8 @@ impl<Peer> Default for Congestion<Peer> {
             peak: Default::default(),
             heats: BTreeMap::new(),
             hot_until: Instant::default(),
+            sample: Default::default(),
+            next_sample: Instant::default(),
         });
         Self { round_trips, retiming: Semaphore::new(1) }
     }
@@ -138,6 +147,27 @@ impl<Peer: Copy + Ord> Congestion<Peer> {
         now < self.lock().hot_until
     }
 
+    /// Says whether the caller is to take a sample now.
+    pub(super) fn claim_sampling(&self, now: Instant) -> bool {
+        let mut round_trips = self.lock();
+        let is_due = now >= round_trips.next_sample;
+        if is_due {
+            round_trips.next_sample = now + SAMPLING_PAUSE + round_trips.present_slack(now);
+        }
+        is_due
+    }
+
+    /// Says until when it counts.
+    pub(super) fn note_sample(&self, median: Duration, now: Instant) -> Instant {
+        let (mut round_trips, pause) = (self.lock(), SAMPLING_PAUSE + slack_of(median));
+        round_trips.next_sample = now + pause;
+        round_trips.sample = (median, now + pause * 3 / 2);
+        round_trips.known = None;
+        // A bout that this ends was a mistake, and must be seen to have been short.
+        round_trips.present_slack(now);
+        round_trips.sample.1
+    }
+
     pub(super) fn claim_retiming(&self) -> Option<SemaphorePermit<'_>> {
         self.retiming.try_acquire().ok()
     }
@@ -156,6 +186,10 @@ impl<Peer: Copy + Ord> Congestion<Peer> {
     fn lock(&self) -> MutexGuard<'_, RoundTrips<Peer>> {
         self.round_trips.lock().expect("nothing panics under this lock")
     }
+}
+
+fn slack_of(median: Duration) -> Duration {
+    (median.saturating_sub(ROUND_TRIP_USUAL) * ROUND_TRIPS_ALLOWED).min(SLACK_MAX)
 }
 
 impl<Peer> RoundTrips<Peer> {
@@ -181,8 +215,15 @@ impl<Peer> RoundTrips<Peer> {
             ..PEERS_MIN => Duration::ZERO,
             count => *round_trips.select_nth_unstable((count - 1) / 2).1,
         };
-        let slack = (median.saturating_sub(ROUND_TRIP_USUAL) * ROUND_TRIPS_ALLOWED).min(SLACK_MAX);
-        self.known = Some((slack, answers.front().map_or(now, |oldest| oldest.at) + MEMORY));
+        let lapses_at = answers.front().map_or(now, |oldest| oldest.at) + MEMORY;
+        let (median, lapses_at) = match self.sample {
+            (sampled, until) if now < until && median > sampled * SAMPLING_ERROR => {
+                (sampled, lapses_at.min(until))
+            }
+            _ => (median, lapses_at),
+        };
+        let slack = slack_of(median);
+        self.known = Some((slack, lapses_at));
         self.follow_bout(median, now);
         slack
     }
@@ -216,6 +257,21 @@ mod tests {
         congestion.note_answer(3, start, now);
         assert_eq!(congestion.slack(now), Duration::from_millis(800));
         assert_eq!(congestion.slack(now + MEMORY), Duration::ZERO);
+    }
+
+    /// Bug 3702.
+    #[test]
+    fn a_quick_sample_overrules_many_slow_answers_for_a_while() {
+        let at = |millis| Instant::default() + Duration::from_millis(millis);
+        let congestion = Congestion::default();
+        (0..20).for_each(|peer| congestion.note_answer(peer, at(0), at(1000)));
+        assert_eq!(congestion.slack(at(1000)), SLACK_MAX);
+        assert_eq!([1000, 1001].map(|now| congestion.claim_sampling(at(now))), [true, false]);
+        congestion.note_sample(Duration::from_millis(1), at(1001));
+        assert_eq!([1001, 2500, 2501].map(|now| congestion.slack(at(now)).as_secs()), [0, 0, 5]);
+        assert!(congestion.claim_sampling(at(2501)));
+        congestion.note_sample(Duration::from_millis(500), at(3001));
+        assert_eq!(congestion.present_slack(at(3001)), SLACK_MAX);
     }
 
     #[test]

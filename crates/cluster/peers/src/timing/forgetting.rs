@@ -21,7 +21,7 @@ pub(super) const QUIET: Duration = Duration::from_millis(500);
 const QUIET_AFTER_OUTAGE: Duration = Duration::from_millis(100);
 /// A shorter standstill may be the first burst of an overload.
 const PLAIN_STANDSTILL: Duration = Duration::from_millis(700);
-/// After a peer has turned out to be slow still. This is all that a node adds to real congestion.
+/// After a peer has turned out to be slow still. This and the samples are all that a node adds to real congestion.
 const RETIMING_PAUSE: Duration = Duration::from_millis(200);
 
 /// A time in which most nodes are late with some kind of call.
@@ -105,6 +105,7 @@ impl Peers {
         let (rt, congestion) = (self.rt(), &self.0.timing.congestion);
         let mut last = None;
         while congestion.present_slack(rt.now()) > Duration::ZERO {
+            self.sample_if_due();
             while let Some(peer) = congestion.next_slow_peer(last) {
                 last = Some(peer);
                 // A slow answer has to count as much as a quick one, so the ping outlives the wait for it.

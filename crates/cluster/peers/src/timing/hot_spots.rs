@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use kelpie_types::NodeId;
 
-use super::Path;
+use super::{Path, congestion};
 use crate::Peers;
 
 /// Fewer members can't swamp one without being swamped themselves, which gives all of them slack.
@@ -37,6 +37,14 @@ impl Peers {
         round_trip.flatten().unwrap_or_default()
     }
 
+    /// Whether even the node's pings keep taking many times as long as most nodes'. So it isn't its drive that is busy.
+    pub fn lags(&self, node: NodeId) -> bool {
+        self.0.timing.congestion.lasting_round_trip(node, self.rt().now()).is_some_and(|round_trip| {
+            let slack = self.slack();
+            round_trip > slack && slack < congestion::SLACK_MAX
+        })
+    }
+
     pub(super) fn hot_slack(&self, node: NodeId) -> Duration {
         (self.hot_round_trip(node) * ROUND_TRIPS_ALLOWED).min(SLACK_MAX)
     }
@@ -52,7 +60,7 @@ impl Peers {
     }
 
     /// Times a node that has failed a call, since calls that all run out of time show nothing.
-    pub(crate) fn sound(&self, node: NodeId) {
+    pub fn sound(&self, node: NodeId) {
         if self.is_fleet() && node != self.me() {
             drop(self.shared_ping(node, Path::Sounding, SOUNDING_TIMEOUT));
         }

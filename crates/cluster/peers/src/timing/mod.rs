@@ -13,7 +13,8 @@
 //!
 //! `slack` and `hot_spots` turn congestion into longer timeouts and pauses, and nothing outside this crate adds
 //! slack by itself, except the membership, which runs before there are `Peers`. `liveness` waits for silence.
-//! `forgetting` clears the estimates when trouble that most nodes shared has ended.
+//! `forgetting` clears the estimates when trouble that most nodes shared has ended, and `sampling` keeps a few slow
+//! peers from passing for most.
 
 mod backlog;
 mod congestion;
@@ -24,6 +25,7 @@ mod hot_spots;
 mod latency;
 mod liveness;
 mod log_drives;
+mod sampling;
 mod slack;
 mod slow_calls;
 mod stores;

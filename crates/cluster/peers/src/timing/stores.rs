@@ -15,6 +15,7 @@ use kelpie_env::{Instant, Lane, race};
 use kelpie_types::{Map, NodeId};
 use serde::{Deserialize, Serialize};
 
+use super::congestion::ROUND_TRIP_USUAL;
 use crate::{Call, Kind, Once, Peers};
 
 /// A holder is overdue when it has stored nothing for this many times what a write usually takes.
@@ -176,7 +177,10 @@ impl Stores {
     pub fn note_stored(&self, node: NodeId, sent_at: Instant) {
         let now = self.now();
         self.state().last_stored.borrow_mut().insert(node, now);
-        self.state().write_time.record(sent_at, now);
+        // Or a few slow hosts would make the usual time so long that they were never overdue.
+        if !self.peers.lags(node) {
+            self.state().write_time.record(sent_at, now);
+        }
     }
 
     /// The same for write-back, which has a queue of its own there.
@@ -237,7 +241,7 @@ impl Stores {
     }
 
     async fn ping(self, node: NodeId) {
-        let sent_at = self.now();
+        let (sent_at, typical_max) = (self.now(), 2 * ROUND_TRIP_USUAL + self.peers.slack());
         // A late answer counts, or a round trip that had outgrown the limit would never be learnt.
         let mut answer = pin!(self.peers.ping(node, PROBE_TIMEOUT_MIN.max(2 * self.overdue_after())));
         let is_answered =
@@ -251,7 +255,10 @@ impl Stores {
                 }
             };
         if is_answered {
-            self.state().round_trip.record(sent_at, self.now());
+            // Only late holders are pinged, and they mustn't set the standard that they are judged by.
+            if self.now() - sent_at <= typical_max {
+                self.state().round_trip.record(sent_at, self.now());
+            }
             self.state()
                 .pings
                 .borrow_mut()
