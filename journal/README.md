@@ -131,6 +131,7 @@ Each has the problem, the options and their figures, what was chosen, and what w
 | [small-writes](small-writes.md) | wake-ups, syncs, polling, and a busy neighbour |
 | [large-writes](large-writes.md) | through the log, or staged; the drive's ceiling; a busy neighbour |
 | [fewer-bytes](fewer-bytes.md) | staging smaller writes, against writing back later |
+| [lagging-hosts](lagging-hosts.md) | hosts that answer, but in seconds: as holders, as keepers and as gateways |
 | [late-holders](late-holders.md) | staging and write-back round a frozen host or a slow drive; surges |
 | [read-path](read-path.md) | shared messages, boot storms, and slow holders |
 | [overlapping-writes](overlapping-writes.md) | a relay sends them together, and again as one |

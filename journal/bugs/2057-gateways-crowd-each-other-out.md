@@ -21,7 +21,7 @@ A transfer that takes over 250 ms always narrows the window. These are that test
 | always its narrowest | 3 | 11.5 to 11.6 | 1.1 to 1.2 | 13.4 to 16.3 |
 | with the ceiling | 6 | 11.7 to 12.6 | 1.2 to 2.0 | 13.5 to 21.2 |
 
-So it costs overloaded drives about 8% of their rate. With full links, six seeds' longest waits were 14.3 to 20.4 s, at the same rate as before. A gateway that is over 250 ms from its holders now keeps only 1 MiB of write-back in flight.
+So it costs overloaded drives about 8% of their rate. With full links, six seeds' longest waits were 14.3 to 20.4 s, at the same rate as before. A gateway that was over 250 ms from its holders then kept only 1 MiB of write-back in flight, which was [bug 3703](3703-a-starved-gateway-fails-its-guests.md).
 The narrowest window is fairest, but can't fill a fast link. No other ceiling was tried.
 
 ## Tests

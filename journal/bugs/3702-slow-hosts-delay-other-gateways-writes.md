@@ -1,10 +1,10 @@
 # Bug 3702: slow hosts delay the writes of other hosts' guests
 
-Status: open.
+Status: partly fixed.
 
 Harm: error.
 
-Known issue: When many hosts are short of CPU, writes can wait for seconds on hosts that aren't. No test repeats it.
+Known issue: **Overload.** If three of a disk's five keepers are on hosts that are short of CPU, its writes wait for those hosts. In a cluster of 12 nodes or more, its log leaves them after a few seconds, unless three of its homes are slow too.
 
 ## How it showed
 
@@ -19,9 +19,25 @@ Of 1,462 logged requests that took over a second on such machines, these are the
 
 For 57% of the commits, the node that the log named as slowest was on a starved machine. That is only a hint, since it is the slowest of all the gateway's calls.
 
-## Suspects
+## Causes
 
-Neither has been tried.
+All four were repeated in the simulator. [The trials](../lagging-hosts.md) have each by itself, and the cost in repair.
 
-- **A checkpoint ends with the slowest of a disk's 96 holders,** and ten of those were starved. A holder that answers in seconds isn't silent, so it may never be passed over. The mean node had over half of its memory for dirty data in use.
-- **A gateway's disks share their four other keepers,** and a log leaves a keeper only once it is out, or placement changes. If a tenth of hosts are slow, one gateway in 270 has three slow keepers of four, and one in 19 has two, and so no spare.
+- **A slow holder was never overdue.** That takes four usual round trips, and only late holders are pinged, so the usual one was their own. Checkpoints then waited for them, until memory was full.
+- **Their writes drew out the usual time of a write** in the same way.
+- **Two slow keepers passed for an overload,** in which a writer doesn't hedge.
+- **A log kept three slow keepers.** If a tenth of hosts are slow, one gateway in 270 has that.
+
+## Fix
+
+Hosts that lag count towards none of those estimates, and a random sample of members checks the median. A log with three keepers that lag goes to its homes for a while.
+
+## What is left
+
+It takes a few round trips to find that keepers lag, and the move needs a quorum of them. A log that is at home has nowhere to go. Below 12 nodes keepers aren't pinged, and logs don't move for this.
+No real fleet has run the fix.
+
+## Tests
+
+In `lagging_hosts`: `slow_holders_do_not_fill_a_gateways_memory`, `slow_holders_in_a_busy_fleet_delay_few_writes`, `two_slow_keepers_do_not_pass_for_an_overload` and `logs_leave_three_slow_keepers_and_come_back_when_they_are_well`. Without the fix, their scenes had waits of 1.2 s or more.
+`no_write_waits_for_three_keepers_that_have_just_become_slow` is expected to fail.

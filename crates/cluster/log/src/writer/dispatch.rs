@@ -173,12 +173,14 @@ impl Shared {
     }
 
     /// How long records have lately queued at the slowest of these members. One long queue alone is that keeper's own trouble,
-    /// and counts for nothing. Several mean overload, which hedging would only add to.
+    /// and counts for nothing. Several mean overload, which hedging would only add to. A host that lags has no queue of ours.
     fn backlog(&self, state: &State, awaited: Bits) -> Duration {
         let at = |member: &Member| {
             let [small, large] =
                 [Lane::Guest, Lane::GuestBulk].map(|lane| self.logs.peers().backlog(member.seat.node, lane));
-            small.max(large)
+            Some(small.max(large))
+                .filter(|wait| !wait.is_zero() && !self.logs.peers().lags(member.seat.node))
+                .unwrap_or_default()
         };
         let is_cheap_to_hedge = state.tail.in_flight() <= SMALL_MESSAGE_BYTES;
         if is_cheap_to_hedge || state.members.those(|member| !at(member).is_zero()).count_ones() < 2 {
@@ -258,6 +260,9 @@ impl Shared {
         let uncommitted = self.state.borrow().tail.uncommitted();
         let oldest = if uncommitted.is_empty() { None } else { self.oldest(&self.state.borrow()) };
         let Some((sent_at, delay)) = oldest else { return now };
+        if now - sent_at >= Hedge::MAX {
+            self.lateness.notify();
+        }
         if now - sent_at < delay {
             // It may be due sooner once others have stored it, and so may later records once the queues have gone.
             return (sent_at + delay).min(now + (now - sent_at).clamp(Hedge::MIN, Hedge::MAX));

@@ -8,15 +8,20 @@ use futures::FutureExt;
 use futures::future::join_all;
 use kelpie_env::race;
 use kelpie_epoch::{Nodes, View};
-use kelpie_types::{Incarnation, NodeId};
+use kelpie_peers::Kind;
+use kelpie_types::{COPIES, Incarnation, KEEPERS, NodeId};
 
 use super::{Shared, State, Writer};
 use crate::PATIENCE;
 use crate::messages::{OptionalMove, Point, Refusal};
-use crate::roster::Stamp;
+use crate::roster::{Placement, Stamp};
 
 /// A move that takes longer no longer keeps this node's other logs from beginning theirs.
 const MOVE_PERMIT_TIMEOUT: Duration = Duration::from_secs(10);
+/// A log that has left slow keepers looks about this often whether it can return.
+const STAY_AT_HOME: Duration = Duration::from_secs(30);
+const PROMPT: Duration = Duration::from_millis(100);
+const SOUNDING_PAUSE: Duration = Duration::from_millis(500);
 const POINT_RETRY: Duration = Duration::from_millis(500);
 
 /// A home has stored a pointer to the configuration of this version.
@@ -43,7 +48,52 @@ impl Writer {
 }
 
 impl Shared {
+    /// A quorum can spare two keepers. If more lag, but too little to be marked down, the log goes home for a while.
     async fn follow(self: Rc<Self>) {
+        let peers = self.logs.peers();
+        loop {
+            self.move_near().await;
+            Box::pin(self.until_better_off_at_home()).await;
+            self.set_destination(None);
+            loop {
+                self.rt().sleep(self.rt().jitter(STAY_AT_HOME)).await;
+                let near = Placement::of(self.log, Some(peers.me()), &peers.view()).nodes;
+                if Box::pin(self.is_quorum_prompt(&near)).await {
+                    break;
+                }
+            }
+        }
+    }
+
+    /// Appends can't tell a slow host from a busy drive, so keepers are pinged for as long as they may be either.
+    async fn until_better_off_at_home(&self) {
+        let peers = self.logs.peers();
+        let is_slow =
+            |&node: &NodeId| peers.lags(node) || peers.expected(node, Kind::Append) > peers.pause(PROMPT);
+        loop {
+            let slow: Nodes = self.state.borrow().roster.nodes().into_iter().filter(is_slow).collect();
+            if slow.is_empty() || !peers.is_fleet() {
+                self.lateness.notified().await;
+                continue;
+            }
+            slow.iter().for_each(|&node| peers.sound(node));
+            self.rt().sleep(peers.pause(SOUNDING_PAUSE)).await;
+            let lagging = slow.iter().filter(|&&node| peers.lags(node)).count();
+            if lagging > KEEPERS - COPIES
+                && self.is_quorum_prompt(&peers.view().keepers(self.log.partition())).await
+            {
+                return;
+            }
+        }
+    }
+
+    async fn is_quorum_prompt(&self, nodes: &Nodes) -> bool {
+        let peers = self.logs.peers();
+        let answers = join_all(nodes.iter().map(|&node| peers.ping(node, peers.pause(PROMPT)))).await;
+        answers.into_iter().filter(|&is_prompt| is_prompt).count() >= COPIES
+    }
+
+    async fn move_near(&self) {
         let _permit = self.logs.0.follow_permits.acquire().await;
         self.set_destination(Some(self.logs.peers().me()));
         let is_placed = self.until(&self.seating, |state| state.placed);

@@ -43,6 +43,8 @@ pub(crate) struct Shared {
     pub(super) seating: Signal,
     /// A keeper has refused a record for lack of room, or the turn is over.
     pub(super) no_room: Signal,
+    /// A record has waited for longer than any hedge is put off in a calm cluster.
+    pub(super) lateness: Signal,
     /// Held while the writer tries whether it reaches its keepers.
     pub(super) checking: tokio::sync::Mutex<()>,
 }
@@ -82,7 +84,7 @@ pub(super) struct State {
 
 impl Shared {
     pub(super) fn new(logs: Logs, log: LogId, generation: Generation, state: State) -> Rc<Self> {
-        let (progress, seating, no_room, checking) = Default::default();
+        let (progress, seating, no_room, lateness, checking) = Default::default();
         let state = RefCell::new(state);
         Rc::new_cyclic(|me| Self {
             logs,
@@ -97,6 +99,7 @@ impl Shared {
             progress,
             seating,
             no_room,
+            lateness,
             checking,
         })
     }

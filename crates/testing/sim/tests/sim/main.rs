@@ -34,6 +34,7 @@ mod incumbents;
 mod inodes;
 mod insight;
 mod interrupted_resumes;
+mod lagging_hosts;
 mod large_disks;
 mod last_frames;
 mod late_changes;
