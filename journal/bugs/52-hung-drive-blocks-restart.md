@@ -21,10 +21,32 @@ An operation that is still under way keeps its own file open and locked, as io_u
 
 ## What is left
 
-After SIGKILL or a panic no code of ours runs. A child that was always there wouldn't help, since systemd kills all of a unit's processes together. Each drive's calls would have to be in a process of their own, which wasn't built.
+After SIGKILL no code of ours runs, and after a panic none should. Two ways round that [were tried](#tried-for-a-killed-node), and neither was kept. Each drive's calls would have to be in a process of their own, which wasn't built.
 A node that starts itself again by `exec` still waits for the drive. The old process lingers until the drive answers, so systemd waits out its stop timeouts before it starts the new one; a real systemd hasn't been tried.
 
 A node whose log device fails or hangs now [keeps running](../log-device.md), so that is no longer a reason to restart it. That changes nothing for one that is killed.
+
+## Tried for a killed node
+
+These are trials of a small C program, and not of a node, on Linux 7.3. It had a listening socket, a lock on a healthy folder and on a file there, and a locked file on a frozen ext4, in whose `pwrite` one thread was stuck.
+
+- **A child from the start.** It shares the descriptors, waits for `PR_SET_PDEATHSIG`, and closes them all.
+- **A table of its own** for the thread that calls the drive. It calls `unshare(CLONE_FILES)`, and borrows the one descriptor that it needs by `pidfd_getfd`.
+
+| Were the port and the healthy locks free? | As it is | A child | A table of its own |
+|---|---|---|---|
+| After SIGKILL of the process | no | yes | yes |
+| After SIGKILL of its whole group, as from `systemctl kill` | no | **no** | yes |
+| After `abort` | no | **no** | **no** |
+| After `abort`, with `PR_SET_DUMPABLE` off | no | yes | yes |
+| With no drive hung: after `exec` | yes | **no** | yes |
+| With no drive hung: when `waitpid` returned, of 200 kills on a busy machine | 200 | **38** | 200 |
+
+The hung file stayed locked in every case, as it must.
+
+- **The child harms the usual case.** A restart straight after a kill would race with it for the ports.
+- **A crash needs core dumps off,** and a limit of zero on their size isn't enough. Probably the dump first waits for every thread to stop.
+- **A table of its own works, but only for blocking calls.** With io_uring, the usual engine, it is the keeper's or holder's own thread that can't exit, and those have sockets. That is from [the review below](#attack), and wasn't run here. Each drive's ring would need a thread with such a table, which adds a hand-over to every sync, and each file that it opened would have to be passed back.
 
 ## Cost
 
