@@ -1,10 +1,10 @@
 # Bug 4081: a write that has failed takes effect after a snapshot has shown it lost
 
-Status: open.
+Status: partly fixed.
 
 Harm: data.
 
-Known issue: A write that fails because its gateway is cut off can still take effect when the gateway is back, even though a snapshot that was taken after the error lacks it. It never lands on a later write, and the snapshot doesn't change. After an I/O error, read the disk itself to learn what it holds, or use `--outage wait`. No test repeats it.
+Known issue: A write that has failed can still take effect, even though a snapshot that was taken after the error lacks it. That takes a later write which is still waiting, and either covers part of one of its 4 KiB blocks while their gateway is cut off, or waits with it for room on full drives. It never lands on a later write, and the snapshot doesn't change. After an I/O error, read the disk itself to learn what it holds, or use `--outage wait`.
 
 ## How it showed
 
@@ -19,8 +19,29 @@ That breaks D12, if a snapshot's read counts as one that shows a write to be los
 
 ## Cause
 
-By reading: `DiskState::resume` appends again every change of the attachment that the new session lacks, whether or not anybody still waits for it. Only writes that are withheld for lack of room are given up once none is awaited. Another node's takeover for a snapshot leaves the attachment in force.
+`DiskState::resume` appended again every change of the attachment that the new session lacked, whether or not anybody still waited for it. Only writes that were withheld for lack of room were given up, once none was awaited. Another node's takeover for a snapshot leaves the attachment in force.
 
-## A possible fix
+## Fix
 
-This wasn't built. `resume` could leave out the lost changes if none was committed and no write is awaited, as it does with withheld ones. That isn't the whole kind: a failed write may lie before one that is still awaited, and a later write's edges may have been filled from it.
+`resume` leaves a lost record out, unless one of these holds:
+
+| The record | Why it stays |
+|---|---|
+| is an awaited write's | That write is about to be answered. |
+| changes a block that an awaited write covers only in part | It may be the only record with that write's bytes for the block. |
+| was ever committed | It may have been answered or read. The attachment remembers the highest such serial, since the next session may end before it has saved the record again. |
+
+A write that has filled an edge, and has no record yet, fills it again if any record was left out meanwhile. That has a counter of its own, since the mark that an abandonment leaves would turn timeouts into `ENOSPC`.
+
+The scripts are in `failed_writes.rs`. Six of them fail without the fix. A seventh guards the second row, and a unit test of the state guards the third. The steps above weren't repeated on real nodes.
+
+A wrong guess: the first scripts sent the later write 24 s into the cut. By then the writer had deposed itself, so that write had no record, and the expected failure passed. They now send it after 10 ms, and give the first write up after 1 s.
+
+## What is left
+
+Each has an expected failure. Neither fix was tried, since a mistake in either could lose an answered write, and the release was about to be frozen.
+
+| Case | Why it is left | A possible fix |
+|---|---|---|
+| An awaited write has a record with an edge in a block of the failed one (`failed_writes.rs`). | That record has the failed write's bytes, so leaving the earlier record out wouldn't remove them. Filling the edge again needs a read, and `resume` can't wait. | Make the awaited write again from its own bytes, ahead of every later write to its blocks. |
+| The keepers are full, and the failed write is withheld together with an awaited one (`full_vms.rs`). | A snapshot passes withheld writes, and they are given up only when none is awaited. No takeover need lie between the error and the snapshot. | Apply the same three rules to the withheld records whenever a write ends, and in `resume`. |

@@ -808,7 +808,7 @@ Each bug that isn't fixed is among the [known issues](../../docs/known-issues.md
 | [4000](4000-old-survivor-writes-back.md) | a writer of 0.3.0 that runs on through a restore replaces restored blocks | fixed |
 | [4001](4001-reboot-hides-a-survivors-fork.md) | a reboot just after a restore's confirmation hides the fork beside a node that ran on | fixed |
 | [4080](4080-resent-write-lands-on-a-later-one.md) | after its node's restart, a device's open write lands on top of a later one | **partly fixed** |
-| [4081](4081-failed-write-lands-after-a-snapshot.md) | a write that has failed takes effect after a snapshot has shown it lost | **open** |
+| [4081](4081-failed-write-lands-after-a-snapshot.md) | a write that has failed takes effect after a snapshot has shown it lost | **partly fixed** |
 | [4100](4100-new-secret-is-not-synced.md) | a power cut just after `change-secret` can lose the new secret | fixed |
 | [4101](4101-watch-names-the-wrong-step.md) | after a power cut, `recovery watch` advises a command that isn't enough | **open** |
 | [4120](4120-repeat-accepts-another-disks-clone.md) | a repeated CSI or Cinder clone accepts another disk's data | fixed |

@@ -30,8 +30,8 @@ pub(crate) enum Edge {
     /// The write ends between blocks here.
     #[default]
     Aligned,
-    /// From the disk, as it was after the last abandonment.
-    Filled { block: Bytes, abandoned_at: Option<Instant> },
+    /// From the disk, as it was after the last abandonment, and so many of its attachment's omissions.
+    Filled { block: Bytes, abandoned_at: Option<Instant>, omissions: u64 },
     /// With the next write's bytes.
     Joined { block: Bytes, sequel: Weak<Sequel> },
     /// The write before has appended it, in the session with this number.
@@ -55,7 +55,10 @@ impl Edge {
         match self {
             Self::Aligned => true,
             // Otherwise it may have been built on a write that has been given up.
-            Self::Filled { abandoned_at, .. } => *abandoned_at == client.disk.writes.abandoned_at(),
+            Self::Filled { abandoned_at, omissions, .. } => {
+                *abandoned_at == client.disk.writes.abandoned_at()
+                    && *omissions == client.attachment.omissions.get()
+            }
             // A read may have shown that a write which has failed never happened.
             Self::Joined { sequel, .. } => sequel.strong_count() > 0,
             Self::Logged { session: number } => *number == session.number,
@@ -152,6 +155,7 @@ impl<'a> Edges<'a> {
 
     async fn fill(&self, block: u64) -> Result<Edge, IoError> {
         let abandoned_at = self.client.disk.writes.abandoned_at();
+        let omissions = self.client.attachment.omissions.get();
         // This write is hidden until it commits, so it can build on one that is too.
         let old = Wait::PartialBlock.during(Box::pin(self.client.peek(block))).await?;
         let (mut new, start) = (old.concat(), block * BLOCK);
@@ -163,7 +167,7 @@ impl<'a> Edges<'a> {
             }
             Data::Zeros => target.fill(0),
         }
-        Ok(Edge::Filled { block: new.into(), abandoned_at })
+        Ok(Edge::Filled { block: new.into(), abandoned_at, omissions })
     }
 }
 

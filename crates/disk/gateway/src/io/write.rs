@@ -18,6 +18,7 @@ use crate::io::edges::{Edge, Edges, offer_head};
 use crate::io::image::{BLOCK, blocks_of};
 use crate::io::order::{Sequel, Turn, overlap};
 use crate::io::staging::Piece;
+use crate::ownership::attachment::AwaitedWrite;
 use crate::session::Session;
 use crate::state::{Admit, DiskState, GuestChange, Lack, Receipt, Record, Standing};
 use crate::timeouts;
@@ -87,14 +88,18 @@ impl Uncommitted {
 struct Awaited<'a> {
     client: &'a Client,
     last_serial: u64,
+    /// Among its attachment's.
+    key: usize,
 }
 
 impl<'a> Awaited<'a> {
-    fn begin(client: &'a Client, appended: Appended) -> Self {
+    fn begin(client: &'a Client, bytes: &Range<u64>, appended: Appended) -> Self {
         let last_serial = *appended.serials.end();
-        client.attachment.awaited_writes.update(|count| count + 1);
+        let edges = [bytes.start, bytes.end].map(|at| (!at.is_multiple_of(BLOCK)).then_some(at / BLOCK));
+        let write = AwaitedWrite { serials: appended.serials.clone(), edges };
+        let key = client.attachment.awaited_writes.borrow_mut().insert(write);
         client.uncommitted.0.borrow_mut().push_back(appended);
-        Self { client, last_serial }
+        Self { client, last_serial, key }
     }
 }
 
@@ -103,8 +108,8 @@ impl Drop for Awaited<'_> {
         let Client { disk, attachment, uncommitted, .. } = self.client;
         let index = uncommitted.0.borrow().iter().position(|it| *it.serials.end() == self.last_serial);
         uncommitted.0.borrow_mut().remove(index.expect("it is listed until now"));
-        attachment.awaited_writes.update(|count| count - 1);
-        if attachment.awaited_writes.get() == 0 && !attachment.fenced.get() {
+        attachment.awaited_writes.borrow_mut().remove(self.key);
+        if !attachment.awaits_writes() && !attachment.fenced.get() {
             disk.live_session().inspect(|session| session.change(DiskState::give_up_withheld_writes));
         }
     }
@@ -262,7 +267,7 @@ impl Client {
         request.until_started().await;
         let (session, last, appended) = self.append(turn, &bytes, &data, offered.as_deref()).await?;
         serials.set(Some(appended.serials.clone()));
-        let _awaited = Awaited::begin(self, appended);
+        let _awaited = Awaited::begin(self, &bytes, appended);
         self.save(session, last).await
     }
 

@@ -8,6 +8,8 @@ use crate::ownership::attachment::Attachment;
 impl DiskState {
     /// Appends again the changes that didn't survive the `old` session, each exactly once and in order. They were
     /// admitted then, and need no permit now. Says no if the attachment has ended meanwhile.
+    ///
+    /// Those that have failed are left out, since another node's snapshot may have shown that they never happened.
     pub fn resume(&mut self, attachment: &Attachment, old: &Self) -> bool {
         let Some(attached) = self.head.attached.filter(|attached| attached.id == attachment.id) else {
             return false;
@@ -15,7 +17,11 @@ impl DiskState {
         // What lies before the last ATTACH is an earlier attachment's, with serials of its own.
         let own = old.tail.steps().iter().rev().take_while(|step| !matches!(step.op, Op::Attach { .. }));
         let lost: Vec<_> = own.filter(|step| step.op.serial() > attached.serial).collect();
-        let has_lost_committed = lost.iter().any(|step| step.position <= old.log.committed());
+        let last_committed = lost.iter().find(|step| step.position <= old.log.committed());
+        let has_lost_committed = last_committed.is_some();
+        // The attachment remembers it, since this session may end too before it has saved them again.
+        let saved = last_committed.map_or(attached.serial, |step| step.op.serial());
+        attachment.saved_serial.update(|serial| serial.max(saved));
         let withholds = old.has_abandoned() || old.withholds_writes();
         // A committed write may have been answered, so the log must never be left without it.
         if (withholds && has_lost_committed) || lost.iter().any(|step| step.lacks_bytes()) {
@@ -39,12 +45,14 @@ impl DiskState {
             };
             if withholds {
                 self.withhold(Step { op, ..step.clone() });
-            } else {
+            } else if attachment.needs(step) {
                 self.append(op, step.body.clone());
+            } else {
+                attachment.omissions.update(|count| count + 1);
             }
         }
         old.shortage.withheld().iter().for_each(|step| self.withhold(step.clone()));
-        if attachment.awaited_writes.get() == 0 {
+        if !attachment.awaits_writes() {
             self.give_up_withheld_writes();
         }
         true

@@ -12,12 +12,13 @@ use crate::ownership::attachment::Attachment;
 
 const MEMORY: u64 = 1 << 20;
 
-/// Commits each record at once.
+/// Commits each record at once, until it is cut off.
 #[derive(Default)]
 struct FakeLog {
     last: Cell<Position>,
     is_deposed: Cell<bool>,
     is_full: Cell<bool>,
+    cut_off_at: Cell<Option<Position>>,
 }
 
 impl Log for FakeLog {
@@ -31,7 +32,7 @@ impl Log for FakeLog {
     }
 
     fn committed(&self) -> Position {
-        self.last.get()
+        self.cut_off_at.get().unwrap_or(self.last.get())
     }
 
     fn is_trimmed(&self) -> bool {
@@ -66,10 +67,22 @@ enum Outcome {
 
 impl Rig {
     fn new() -> Self {
+        Self::attached_by(None)
+    }
+
+    /// The next session, in a log that has lost every write. It commits none itself.
+    fn resume(self) -> Self {
+        let mut next = Self::attached_by(Some(self.attachment));
+        next.log.cut_off_at.set(Some(next.log.last()));
+        assert!(next.state.resume(&next.attachment, &self.state));
+        next
+    }
+
+    fn attached_by(attachment: Option<Attachment>) -> Self {
         let (world, log) = (World::new(1), Rc::new(FakeLog::default()));
         let (rt, share) = (world.rt(), Arc::new(Budget::new(MEMORY)).share());
         let inodes = InodeCache::start(&rt, &InodeMemory::new(0, 1), 0);
-        let attachment = Attachment::new(&rt, "disk");
+        let attachment = attachment.unwrap_or_else(|| Attachment::new(&rt, "disk"));
         let base = Base { meta: Meta::new(DiskId::FIRST, 1 << 30), through: Position::ZERO };
         let mut state = DiskState::new(Resources { log: log.clone(), rt, share, inodes }, base, &[], false);
         let (gateway, life) = (NodeId(1), Life::default());
@@ -148,6 +161,20 @@ fn no_permit_is_given_for_full_keepers_a_lost_log_or_an_ended_attachment() {
     assert_eq!(rig.write(1), ONE_RECORD);
     rig.attachment.fenced.set(true);
     assert_eq!(rig.write(1), Outcome::Deposed);
+}
+
+#[test]
+fn a_committed_write_that_is_lost_twice_is_never_taken_for_a_failed_one() {
+    let mut rig = Rig::new();
+    rig.write(1);
+    rig.log.cut_off_at.set(Some(rig.log.last()));
+    rig.write(2);
+    for _ in 0..2 {
+        rig = rig.resume();
+        let written: Vec<_> =
+            rig.state.tail.steps().iter().filter_map(Step::blocks).map(|it| it.end).collect();
+        assert_eq!(written, [1]);
+    }
 }
 
 #[test]

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use kelpie_env::Bounds;
 use kelpie_node::Node;
-use kelpie_node_api::{Control, DiskCommand, Error, IoError, OutagePolicy, ReservationCommand};
+use kelpie_node_api::{Control, DiskCommand, Error, IoError, OutagePolicy, ReservationCommand, Volume};
 use kelpie_sim::{Cluster, Guest, Layout};
 use kelpie_sim_env::Filter;
 
@@ -504,4 +504,35 @@ fn a_read_does_not_fail_with_a_write_that_was_sent_a_moment_before_and_keeps_a_f
     let gap = |number| if number == last { limit - Duration::from_micros(1) } else { secs(2) };
     let (_, took) = read_behind_a_failed_write(gap);
     assert!(took > limit && took < secs(30), "{took:?}");
+}
+
+// Known issue: bug 4081.
+#[test]
+#[should_panic(expected = "a failed write has landed after a snapshot lacked it")]
+fn a_withheld_write_that_a_snapshot_lacks_stays_lost_although_another_is_awaited() {
+    Cluster::simulate(1, layout(), async |cluster| {
+        let (_, guest) = start_vm(&cluster, OutagePolicy::Wait).await;
+        for offset in (SLOT..SIZE).step_by(8 * BLOCK) {
+            let rt = cluster.server(0).process.rt();
+            let impatient = async {
+                let write = guest.request(async move |handle| {
+                    rt.timeout(secs(5), handle.write(offset, block(2).repeat(4).into())).await.is_ok()
+                });
+                if write.await {
+                    return None;
+                }
+                snapshot(&cluster, "vm", "new").await;
+                make_room(&cluster);
+                Some(read_number(&open(&cluster, "vm@new").await, offset).await)
+            };
+            let patient = guest.write(offset + 4 * BLOCK as u64, block(3).repeat(4));
+            let (shown, patient) = futures::join!(impatient, patient);
+            assert_eq!(patient, Ok(()));
+            if let Some(shown) = shown {
+                let found = read_number(&guest, offset).await;
+                return assert_eq!(found, shown, "a failed write has landed after a snapshot lacked it");
+            }
+        }
+        panic!("the drives never filled");
+    });
 }

@@ -17,6 +17,7 @@ mod drivers;
 mod drives;
 mod emptied;
 mod eras;
+mod failed_writes;
 mod failover;
 mod false_losses;
 mod few_hosts;
