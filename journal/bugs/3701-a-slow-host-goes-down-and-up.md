@@ -1,10 +1,6 @@
 # Bug 3701: a slow host goes down and up again and again
 
-Status: open.
-
-Harm: error.
-
-Known issue: A host whose answers take seconds is marked down and up again every 10 to 30 s. Each change makes an epoch, and work for every node. No test repeats it.
+Status: fixed.
 
 ## How it showed
 
@@ -20,6 +16,23 @@ While it is down it gets little work, so it may look well until it is up. That l
 
 Every node then ranks all its partitions anew, twice, and begins its repair again ([bug 3700](3700-repair-falls-behind-among-slow-hosts.md)). `placement::Table::rank` was the top function of the nodes' profiles, with a sixth of the holders' CPU.
 
-## Untried
+The simulator showed two ways back. A slow node finds all its peers slow, so it gives their answers slack that they don't give its own: it "heard its neighbours" at round trips of 3 and 4 s. And a host with quick moments came up in each.
 
-A hold that goes on doubling, to minutes; a return that needs round trips near the others'; and changing a host's nodes in one epoch.
+## Fix
+
+A node that was marked down while it ran asks to be up only once half of its neighbours answer within 1.5 s. After a second fall within ten minutes that must have lasted 10 s, and then 20, 40 and 60.
+The node judges this itself, so no message changes, and a restart forgets it. It doesn't hold in a mass failure, or while three hosts or fewer are up. So one slow host among four still comes and goes.
+
+| One host of 12, for ten minutes, with `--repair-after 60s` | Epochs before | After |
+|---|--:|--:|
+| Round trips of 3 s; 4 s; 5 s | 54; 55; 2 | 2; 2; 2 |
+| 5 s for 8 s, then 0.2 s for 12 s, and so on (three seeds) | 46 to 49 | 6 at most |
+
+**What it costs.** A healthy host that is paused or cut off twice within ten minutes stays down 10 s longer, and at worst a minute. After a reboot or a first fall it is up within 2 s, as before.
+A host that stays slow now goes out, and its data is copied afresh.
+
+**Not tried:** changing all of a host's nodes in one epoch, and ranking fewer partitions for each epoch.
+
+## Tests
+
+`a_host_that_stays_slow_*`, `a_slow_host_with_quick_moments_*` and `a_node_that_keeps_falling_*`, in `membership/tests/membership/detection.rs`.

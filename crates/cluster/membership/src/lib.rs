@@ -28,6 +28,7 @@ mod node;
 mod operator;
 mod origin;
 mod petition;
+mod probation;
 mod probes;
 pub mod quorum;
 mod refounding;

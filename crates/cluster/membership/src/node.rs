@@ -116,6 +116,7 @@ pub struct Node {
     pub plan: watch::Sender<Option<Plan>>,
     pub inbox: Cell<Option<Inbox>>,
     pub findings: RefCell<Findings>,
+    pub probation: RefCell<crate::probation::Probation>,
     pub links: RefCell<Links>,
     pub rival: Cell<Option<Rival>>,
 

@@ -77,13 +77,19 @@ impl Node {
         let (state, sickness) = match listed.state {
             State::Up if !is_fit => (State::Down, Some(Sickness::Drive)),
             state if !is_fit => (state, Some(Sickness::Drive)),
-            _ if self.findings.borrow().well_heard && !is_still_blocked => (State::Up, None),
+            _ if self.may_be_up(ledger) && !is_still_blocked => (State::Up, None),
             state => (state, listed.sickness),
         };
         let has_restarted =
             listed.life != self.identity.life || listed.voter_incarnation != self.saver.incarnation();
         let has_changed = (listed.state, listed.sickness) != (state, sickness);
         (has_restarted || has_changed).then(|| Member { sickness, ..self.entry(state) })
+    }
+
+    fn may_be_up(&self, ledger: &Ledger) -> bool {
+        let findings = self.findings.borrow();
+        let is_up = ledger.is_up(self.identity.node);
+        findings.well_heard && (is_up || self.probation.borrow().is_served(ledger, findings.prompt_beats))
     }
 
     fn must_outrun_rival(&self, ledger: &Ledger) -> bool {
@@ -168,7 +174,8 @@ impl Node {
                 );
                 self.rival.set(Some(Rival { hash: rival.hash, since: self.now() }));
             }
-            if findings.well_heard != before.well_heard || self.rival.get().is_some() {
+            let is_down = !ledger.is_up(self.identity.node);
+            if findings.well_heard != before.well_heard || is_down || self.rival.get().is_some() {
                 self.changed.notify();
             }
             if findings.deaf && serial % SEARCH_EVERY == 0 {

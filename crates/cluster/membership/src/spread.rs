@@ -182,6 +182,7 @@ impl Node {
     pub fn publish(&self) {
         if self.phase.get() == Phase::Running {
             let ledger = self.ledger();
+            self.probation.borrow_mut().follow(&ledger, &self.identity, self.now());
             self.publish_view();
             self.plan.send_replace(Some(Plan::new(&ledger, self.identity.node, &self.env.rt)));
         }

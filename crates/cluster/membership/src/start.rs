@@ -314,6 +314,7 @@ impl Node {
             plan,
             inbox: Cell::new(Some(inbox)),
             findings: RefCell::default(),
+            probation: RefCell::default(),
             links: RefCell::default(),
             rival: Cell::new(None),
             agenda: RefCell::new(agenda),

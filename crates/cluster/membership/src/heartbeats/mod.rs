@@ -39,8 +39,10 @@ pub struct Findings {
     pub running: Vec<NodeId>,
     /// The neighbours whose main threads have lately had long queues, and this node if its own has.
     pub busy: Vec<NodeId>,
-    /// At least half of the neighbours answer, so this node would not be marked down.
+    /// At least half of the neighbours answer, as soon as this node expects them to.
     pub well_heard: bool,
+    /// For how many beats in a row they have done that promptly, and this node hasn't been late itself.
+    pub prompt_beats: u64,
     /// Nobody answers.
     pub deaf: bool,
     /// A peer's epoch that has this node's number but another hash.

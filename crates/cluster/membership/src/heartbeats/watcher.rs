@@ -16,6 +16,8 @@ use crate::ledger::Stamp;
 pub(super) const MISSES_SUSPECT: u64 = 5;
 /// A peer that missed fewer than this many is being heard.
 const MISSES_HEARD: u64 = 2;
+/// An answer within this many beats is prompt: it would count at any watcher, with a second to spare.
+const BEATS_PROMPT: u64 = 3;
 /// The node stops answering pings when its main thread has ignored this many beats.
 pub(super) const BEATS_STUCK: u64 = 20;
 /// The node is busy for this many beats after its main thread has missed one.
@@ -70,6 +72,7 @@ pub(super) struct Watcher {
     busy_until: u64,
     /// For how many beats in a row nobody has answered.
     beats_deaf: u64,
+    prompt_beats: u64,
     watches: BTreeMap<NodeId, Watch>,
     /// The beat in which each recent sender was last heard.
     senders: BTreeMap<NodeId, u64>,
@@ -86,6 +89,7 @@ impl Watcher {
             beats_ignored: 0,
             busy_until: 0,
             beats_deaf: 0,
+            prompt_beats: 0,
             watches: BTreeMap::new(),
             senders: BTreeMap::new(),
             rival: None,
@@ -163,6 +167,8 @@ impl Watcher {
             // The fault is probably here. When it ends, the others need time to be heard again.
             self.watches.values_mut().for_each(|watch| watch.excused = self.beat);
         }
+        let is_prompt = !late && 2 * self.count_prompt(neighbours) >= neighbours.len();
+        self.prompt_beats = if is_prompt { self.prompt_beats + 1 } else { 0 };
         self.senders.retain(|_, beat| self.beat - *beat < MISSES_HEARD);
         let findings = Findings {
             running: self.senders.keys().copied().collect(),
@@ -170,6 +176,7 @@ impl Watcher {
             suspects: if hears_nobody { Vec::new() } else { self.suspects() },
             busy: self.busy_nodes(),
             well_heard: 2 * heard >= neighbours.len(),
+            prompt_beats: self.prompt_beats,
             deaf,
             rival: self.rival.take(),
         };
@@ -203,6 +210,11 @@ impl Watcher {
     fn count_heard(&self, peers: &[Peer]) -> usize {
         let recent = |beat| self.beat - beat < MISSES_HEARD;
         peers.iter().filter(|peer| self.watches[&peer.id].heard.is_some_and(recent)).count()
+    }
+
+    fn count_prompt(&self, peers: &[Peer]) -> usize {
+        let recent = |beat| self.beat - beat < BEATS_PROMPT;
+        peers.iter().filter(|peer| self.watches[&peer.id].answered.is_some_and(recent)).count()
     }
 
     fn suspects(&self) -> Vec<NodeId> {

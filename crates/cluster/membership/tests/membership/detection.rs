@@ -157,3 +157,65 @@ fn an_unfit_node_is_down_while_three_hosts_stay_up() {
     (0..2).for_each(|index| cluster.membership(index).set_fit(true));
     cluster.settle(secs(3));
 }
+
+/// How many epochs ten minutes bring, while one host's round trips go round these, each for so long.
+fn epochs_beside_a_slow_host(seed: u64, spells: &[(Duration, Duration)]) -> u64 {
+    let cluster = Cluster::formed(seed, 12);
+    let (number, end) = (cluster.newest().number, cluster.world.elapsed() + secs(600));
+    for &(round_trip, length) in spells.iter().cycle().take_while(|_| cluster.world.elapsed() < end) {
+        cluster.machine(7).set_extra_latency(round_trip / 2);
+        cluster.run_for(length);
+    }
+    let epochs = cluster.newest().number - number;
+    cluster.machine(7).set_extra_latency(Duration::ZERO);
+    cluster.settle(secs(65));
+    epochs
+}
+
+/// Bug 3701.
+#[test]
+fn a_host_that_stays_slow_goes_down_once_and_then_out() {
+    let epochs =
+        [3, 4, 5].map(|round_trip| epochs_beside_a_slow_host(round_trip, &[(secs(round_trip), secs(600))]));
+    assert_eq!(epochs, [2; 3]);
+}
+
+/// Bug 3701.
+#[test]
+fn a_slow_host_with_quick_moments_soon_stays_down() {
+    let spells = [(secs(5), secs(8)), (Duration::from_millis(200), secs(12))];
+    let epochs = [1, 2, 3].map(|seed| epochs_beside_a_slow_host(seed, &spells));
+    assert!(epochs.iter().all(|count| (3..=6).contains(count)), "{epochs:?}");
+}
+
+/// Pauses a node until it is down, and gives how long it then takes to be up.
+fn fall_and_return(cluster: &Cluster, node: usize) -> Duration {
+    let process = cluster.machine(node).process().expect("it runs");
+    process.pause();
+    cluster.settle(secs(5));
+    process.resume();
+    cluster.settle(secs(65))
+}
+
+#[test]
+fn a_node_that_keeps_falling_waits_up_to_a_minute_unless_it_restarts() {
+    let mut cluster = Cluster::formed(1, 8);
+    let waits = [(); 6].map(|()| fall_and_return(&cluster, 4).as_secs());
+    assert!(waits[0] < 2 && (9..13).contains(&waits[1]) && (59..63).contains(&waits[5]), "{waits:?}");
+    cluster.machine(4).kill();
+    cluster.settle(secs(4));
+    cluster.start(4);
+    cluster.settle(secs(2));
+}
+
+#[test]
+fn a_node_that_keeps_falling_is_up_at_once_when_hosts_are_short() {
+    let cluster = Cluster::formed(1, 5);
+    (0..2).for_each(|_| _ = fall_and_return(&cluster, 4));
+    let process = cluster.machine(4).process().expect("it runs");
+    process.pause();
+    cluster.settle(secs(5));
+    process.resume();
+    cluster.machine(3).kill();
+    cluster.settle(secs(6));
+}
