@@ -38,6 +38,7 @@ Each has the problem, the options and their figures, what was chosen, and what w
 | [judging-losses](judging-losses.md) | needed and gone, not needed, or unknown |
 | [following-advice](following-advice.md) | a test for everything that `status` advises |
 | [recovery](recovery.md) | pushed by whoever has the data |
+| [slow-hosts-in-repair](slow-hosts-in-repair.md) | why repair fell behind among slow hosts, and what each change gains |
 | [recovery-pacing](recovery-pacing.md) | fitting repair to the links and drives |
 | [room](room.md) | who may use the last of a full drive, and tails that don't fit |
 | [balance](balance.md) | fitted weights, full drives, an even repair, and filling a host |

@@ -1,10 +1,6 @@
 # Bug 3700: repair falls behind in a busy fleet that has slow hosts
 
-Status: open.
-
-Harm: stop.
-
-Known issue: In a busy fleet with some hosts that are short of CPU, repair can fall behind for as long as the load lasts. Data then has two copies, and two more failures can stop disks or lose it. No test repeats it.
+Status: fixed.
 
 ## How it showed
 
@@ -18,13 +14,16 @@ The objects had two blocks each, so these figures say little of full ones. But a
 
 **It may also show on one machine.** At 9e22c155, eleven trials of the audit ran at once beside builds and seeds, at a load of up to 376 on 32 cores. Eight of the first ten to end failed, and those that we read had missed their 120 s for recovery. Repair never stood still, and the count of partitions to compare kept rising. Three of them then passed in 34 to 43 s, with the same binary and seed, once the seeds ran at idle priority. No earlier build was tried under that load, so a regression isn't ruled out.
 
-## Suspects
+## Cause
 
-None has been tried. All are from reading `holder/recovery/`.
+A pass waited for its slowest target, in its screening and in each batch, and every epoch began it again from the same place. So when one target took longer than an epoch lasted, nothing behind it was ever reached.
+Screening is new since 0.3.0, and comes before all routine batches, so it made this worse.
 
-- **Every epoch ends the pass,** and `conclude` drops what its batch had settled. There were 154 epochs in 550 s ([bug 3701](3701-a-slow-host-goes-down-and-up.md)). Nodes made 50 to 110 comparisons a second, and at times under one fetch.
-- **A batch ends with its slowest target.** It has up to 4,096 copies, which here are in a hundred partitions or more, so nearly every batch had a starved host among its targets. The next doesn't begin until then.
-- **The pace is a third of the measured speed,** down to 64 KiB a second. A fetch of 8 KiB over a round trip of 30 ms measures the round trip, and not the link.
-- **A copy takes a call of its own,** and a node fetches eight at a time.
+## Fix
 
-A simulated fleet in which a tenth of the hosts have round trips of 200 ms to 5 s, changing every minute, should tell them apart.
+A target that is late gets a pass of its own. Screening is a pass of its own too, no epoch ends either, and each epoch's pass begins elsewhere. [The journal](../slow-hosts-in-repair.md) has what each gains, and what was left.
+It was shown and fixed in the simulator, with 16 nodes. The run of 600 hasn't been repeated, and nor has the starved audit.
+
+## Tests
+
+`slow_hosts::quick_hosts_are_repaired_*` in the simulator.

@@ -776,8 +776,8 @@ Each bug that isn't fixed is among the [known issues](../../docs/known-issues.md
 | [3621](3621-commands-miss-a-distant-writer.md) | commands never reach a writer whose answers take over half a second | fixed |
 | [3660](3660-no-start-without-the-log-device.md) | a node can't start while its log device is dead or hung | **open** |
 | [3680](3680-a-log-off-the-grid-goes-one-commit-at-a-time.md) | a database's log off the 4 KiB grid goes one commit at a time, once its queue is deep | fixed |
-| [3700](3700-repair-falls-behind-among-slow-hosts.md) | repair falls behind in a busy fleet that has slow hosts | **open** |
-| [3701](3701-a-slow-host-goes-down-and-up.md) | a slow host goes down and up again and again | **open** |
+| [3700](3700-repair-falls-behind-among-slow-hosts.md) | repair falls behind in a busy fleet that has slow hosts | fixed |
+| [3701](3701-a-slow-host-goes-down-and-up.md) | a slow host goes down and up again and again | fixed |
 | [3702](3702-slow-hosts-delay-other-gateways-writes.md) | slow hosts delay the writes of other hosts' guests | **partly fixed** |
 | [3703](3703-a-starved-gateway-fails-its-guests.md) | a gateway on a starved host fails some requests long before the rest | **partly fixed** |
 | [3704](3704-status-advises-removal-after-a-resume.md) | after `cluster resume`, status advises removing hosts that nothing waits for | **open** |

@@ -98,6 +98,7 @@ pub struct Holder {
     probed: Signal,
     write_time: Cell<Duration>,
     disputes: recovery::Disputes,
+    reconciliations: recovery::Reconciliations,
     lost_blocks: recovery::LostBlocks,
     scrubber: scrub::Scrubber,
     verifier: verify::Verifier,
@@ -173,6 +174,7 @@ impl Holder {
             write_time: Cell::default(),
             lost_blocks: recovery::LostBlocks::default(),
             disputes: recovery::Disputes::default(),
+            reconciliations: recovery::Reconciliations::default(),
             scrubber: scrub::Scrubber::new(scrub_period, folder),
             verifier: verify::Verifier::default(),
             ruined_copies: Cell::new(0),
@@ -238,9 +240,10 @@ impl Holder {
         rt.spawn(self.clone().follow_drives());
         rt.spawn(self.clone().follow_fetches());
         self.intake.filling.begin(rt.now());
-        for pass in [Pass::Repair, Pass::Fill, Pass::StandIn] {
+        for pass in [Pass::Repair, Pass::Screen, Pass::Fill, Pass::StandIn] {
             rt.spawn(self.clone().settle_doubts(pass, auditor.clone()));
         }
+        rt.spawn(self.clone().supply_late_targets(auditor.clone()));
         rt.spawn(self.clone().mend(auditor.clone()));
         rt.spawn(self.clone().collect_garbage(auditor.clone()));
         rt.spawn(self.clone().audit_filled_copies(auditor.clone()));

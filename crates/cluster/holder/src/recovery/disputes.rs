@@ -16,6 +16,7 @@ use futures::{StreamExt, stream};
 use kelpie_epoch::{State, View};
 use kelpie_store::Evidence;
 use kelpie_types::{COPIES, Coverage, DiskId, Map, NodeId, ObjectId, Position};
+use tokio::sync::Semaphore;
 
 use super::offer::{Batch, Copies, FETCHES_PER_NODE, Job, copies_of};
 use crate::messages::{Dispute, EVIDENCE_PER_MESSAGE, Reconcile, Reconciled};
@@ -28,6 +29,16 @@ const REMEMBERED_MAX: usize = 1 << 16;
 /// For each disk, how many losses had been accepted when its log was asked, and the last birth that is disputed.
 #[derive(Default)]
 pub(crate) struct Disputes(RefCell<Map<DiskId, (u64, Position)>>);
+
+/// Limits what this node has any one other read for it, however many passes are at work. Nothing paces that there.
+#[derive(Default)]
+pub(crate) struct Reconciliations(RefCell<Map<NodeId, Rc<Semaphore>>>);
+
+impl Reconciliations {
+    fn turns_at(&self, node: NodeId) -> Rc<Semaphore> {
+        self.0.borrow_mut().entry(node).or_insert_with(|| Semaphore::new(FETCHES_PER_NODE).into()).clone()
+    }
+}
 
 /// Whether some log may have lost three keepers, and so be salvaged under a later epoch.
 fn may_precede_a_salvage(view: &View) -> bool {
@@ -115,7 +126,8 @@ impl Holder {
         view: &View,
     ) -> Option<BTreeSet<(u16, Position)>> {
         let ask = async |&target: &NodeId| {
-            let mut lacking = BTreeSet::new();
+            let turns = self.reconciliations.turns_at(target);
+            let (_turn, mut lacking) = (turns.acquire().await, BTreeSet::new());
             for piece in evidence.pieces(EVIDENCE_PER_MESSAGE) {
                 let call = self.peers.call(target, Reconcile(object, piece));
                 lacking.extend(call.await.ok()?.filter(|reply| reply.epoch == view.number)?.lacking);

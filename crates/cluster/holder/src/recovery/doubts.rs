@@ -25,6 +25,8 @@ struct Doubt {
     not_before: Instant,
     /// How many copies some home was last seen to lack. Unknown until compared.
     lacking: Option<u64>,
+    /// Its digests have been compared, and that didn't settle it.
+    is_screened: bool,
 }
 
 /// One doubt as it stood when work on it began.
@@ -32,15 +34,22 @@ struct Doubt {
 pub(super) struct Claim {
     pub partition: Partition,
     pub cause: Cause,
+    pub is_screened: bool,
     serial: u64,
 }
 
 impl Doubts {
     pub fn raise(&self, partition: Partition, cause: Cause) {
         self.serial.update(|serial| serial + 1);
-        let fresh = Doubt { cause, serial: 0, not_before: Instant::default(), lacking: None };
+        let fresh =
+            Doubt { cause, serial: 0, not_before: Instant::default(), lacking: None, is_screened: false };
         self.open.borrow_mut().entry(partition).or_insert(fresh).serial = self.serial.get();
         self.raised.notify();
+    }
+
+    pub(super) fn raise_screened(&self, partition: Partition, cause: Cause) {
+        self.raise(partition, cause);
+        self.open.borrow_mut().entry(partition).and_modify(|doubt| doubt.is_screened = true);
     }
 
     pub(super) fn is_empty(&self) -> bool {
@@ -54,7 +63,13 @@ impl Doubts {
     pub(super) fn due(&self, now: Instant) -> Vec<Claim> {
         let open = self.open.borrow();
         let due = open.iter().filter(|(_, doubt)| doubt.not_before <= now);
-        due.map(|(&partition, doubt)| Claim { partition, cause: doubt.cause, serial: doubt.serial }).collect()
+        due.map(|(&partition, &Doubt { cause, serial, is_screened, .. })| Claim {
+            partition,
+            cause,
+            is_screened,
+            serial,
+        })
+        .collect()
     }
 
     pub(super) fn contains(&self, partition: Partition) -> bool {

@@ -30,7 +30,7 @@ impl Holder {
             self.repairs.borrow_mut().log_if_due(
                 rt.now(),
                 self.epoch(),
-                self.doubts.len() + self.deferred.fills.len(),
+                self.doubts.len() + self.deferred.len(),
             );
             let ruined = self.store.take_forgotten();
             self.ruined_copies.update(|count| count + ruined.len() as u64);

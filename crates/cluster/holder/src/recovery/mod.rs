@@ -11,6 +11,7 @@ mod filling;
 mod gauge;
 mod headroom;
 mod intake;
+mod late;
 mod lost_blocks;
 mod mend;
 mod offer;
@@ -25,7 +26,7 @@ use std::cell::RefCell;
 use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
 
-pub(crate) use disputes::Disputes;
+pub(crate) use disputes::{Disputes, Reconciliations};
 pub(crate) use doubts::Doubts;
 pub(crate) use fetched::Fetched;
 pub(crate) use intake::Intake;
@@ -36,29 +37,43 @@ pub(crate) use lost_blocks::LostBlocks;
 pub(crate) use pace::BURST;
 pub(crate) use summary::{Cause, Summary};
 
-use crate::{Holder, STAGING_NODES};
+use crate::{Auditor, Holder, STAGING_NODES};
 
 const PARTITIONS_PER_TURN: usize = 256;
 
-/// Three passes run side by side, each over its own partitions, so that a node which takes hours to fill holds up
+/// Passes run side by side, each over its own partitions, so that a node which is slow or takes hours to fill holds up
 /// no other repair.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) enum Pass {
-    /// Every doubt begins here. It supplies the targets that are ready, and defers the rest to the other two.
+    /// Every doubt begins here. It supplies the targets that are ready, and leaves the rest to the others.
     Repair,
+    /// Settles by their digests alone the partitions that agree, and gives the rest back.
+    Screen,
     /// Supplies every target, however long that takes.
     Fill,
     /// Meanwhile gives a third copy to stand-ins.
     StandIn,
+    /// Supplies one target that another pass found slow to answer.
+    Late(NodeId),
 }
 
-/// The partitions in which some target was filling or full.
+/// The partitions that [`Pass::Repair`] has left to the others.
 #[derive(Default)]
 pub(crate) struct Deferred {
+    screenings: Doubts,
+    late: late::Late,
+    /// Those in which some target was filling or full.
     fills: Doubts,
     stand_ins: Doubts,
     /// The nodes that last said that they were refilling or full.
     in_need: RefCell<BTreeSet<NodeId>>,
+}
+
+impl Deferred {
+    /// A partition counts once for each pass that is to supply it.
+    fn len(&self) -> usize {
+        self.screenings.len() + self.late.len() + self.fills.len()
+    }
 }
 
 /// Where this node's copies of one partition should go, under one epoch.
@@ -129,11 +144,17 @@ impl Holder {
         }
     }
 
-    fn doubts_of(&self, pass: Pass) -> &Doubts {
-        match pass {
+    pub(crate) async fn settle_doubts(self: Rc<Self>, pass: Pass, auditor: Rc<dyn Auditor>) {
+        let doubts = match pass {
             Pass::Repair => &self.doubts,
+            Pass::Screen => &self.deferred.screenings,
             Pass::Fill => &self.deferred.fills,
             Pass::StandIn => &self.deferred.stand_ins,
+            Pass::Late(_) => unreachable!("a late target's pass ends with its doubts"),
+        };
+        loop {
+            doubts.raised.until(|| (!doubts.is_empty()).then_some(())).await;
+            self.make_pass(pass, doubts, &*auditor).await;
         }
     }
 
@@ -141,7 +162,9 @@ impl Holder {
     pub(crate) fn left_to_repair(&self) -> (u64, u64) {
         // The sources of what was fetched count what the other homes lack of it.
         let mut left: BTreeMap<_, _> = self.fetched.partitions().into_iter().map(|it| (it, 0)).collect();
-        for (partition, lacking) in [self.doubts.lacking(), self.deferred.fills.lacking()].concat() {
+        let Deferred { screenings, late, fills, .. } = &self.deferred;
+        let all = [self.doubts.lacking(), screenings.lacking(), late.lacking(), fills.lacking()];
+        for (partition, lacking) in all.concat() {
             let most = left.entry(partition).or_default();
             *most = lacking.unwrap_or_else(|| self.store.count(partition) as u64).max(*most);
         }

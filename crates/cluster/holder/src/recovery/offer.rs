@@ -2,7 +2,6 @@
 
 use std::cell::{Cell, RefCell};
 use std::collections::BTreeMap;
-use std::rc::Rc;
 use std::time::Duration;
 
 use futures::future::join_all;
@@ -17,13 +16,16 @@ use kelpie_types::{COPIES, Map, NodeId, ObjectId, Partition, Set, codec};
 use tokio::sync::Semaphore;
 
 use super::doubts::Claim;
-use super::{Cause, Doubts, Duty, Pass};
+use super::{Cause, Doubts, Duty, Pass, circumstances};
 use crate::messages::{Compare, Condition, Fetch, Match, Offer};
 use crate::policies::REPAIR;
 use crate::{Auditor, Holder};
 
-/// How many copies are listed in memory at a time, unless one partition has more.
-const BATCH_COPIES: usize = 4096;
+/// Roughly, in memory. A batch takes as much as a message, which makes 4,096 copies.
+const LISTED_COPY_BYTES: usize = 64;
+const BATCH_COPIES_MIN: usize = 64;
+/// As a fraction of 2^64. Its multiples are spread as evenly as can be.
+const GOLDEN_RATIO: u64 = 0x9E37_79B9_7F4A_7C15;
 /// What a copy in an `Offer` costs the target besides its bytes: a look-up.
 const OFFER_OVERHEAD: usize = 240;
 const DOUBTS_PER_TURN: usize = 512;
@@ -62,7 +64,7 @@ pub(super) type Copies<'a> = Vec<(&'a Job, &'a CopyInfo)>;
 
 /// What the targets of one batch share.
 pub(super) struct Batch<'a> {
-    pass: Pass,
+    pub pass: Pass,
     doubts: &'a Doubts,
     pub view: &'a View,
     pub auditor: &'a dyn Auditor,
@@ -98,6 +100,18 @@ impl<'a> Batch<'a> {
         self.unconfirmed.borrow_mut().insert(job.claim.partition);
     }
 
+    pub fn has_failed(&self, job: &Job) -> bool {
+        self.unconfirmed.borrow().contains(&job.claim.partition)
+    }
+
+    pub fn leave_to_another_pass(&self, job: &Job) {
+        self.deferred.borrow_mut().insert(job.claim.partition);
+    }
+
+    pub fn is_left_to_another_pass(&self, job: &Job) -> bool {
+        self.deferred.borrow().contains(&job.claim.partition)
+    }
+
     pub fn is_outdated(&self, job: &Job) -> bool {
         !self.doubts.is_current(job.claim)
     }
@@ -126,25 +140,29 @@ pub(super) fn copies_of<'a>(jobs: impl IntoIterator<Item = &'a Job>) -> Copies<'
 }
 
 impl Holder {
-    pub(crate) async fn settle_doubts(self: Rc<Self>, pass: Pass, auditor: Rc<dyn Auditor>) {
-        let (rt, mut views, doubts) = (self.peers.rt(), self.peers.views(), self.doubts_of(pass));
-        loop {
-            doubts.raised.until(|| (!doubts.is_empty()).then_some(())).await;
-            match pass {
-                Pass::Repair => rt.sleep(GATHER).await,
-                Pass::Fill => rt.sleep(GATHER / 4).await,
-                Pass::StandIn => rt.sleep(STAND_IN_DELAY).await,
-            }
-            // A pass calls every node that shares a partition, so with little CPU to spare, each should do more.
-            self.peers.defer_if_congested().await;
-            let view = views.borrow_and_update().clone();
+    pub(super) async fn make_pass(&self, pass: Pass, doubts: &Doubts, auditor: &dyn Auditor) {
+        let (rt, mut views) = (self.peers.rt(), self.peers.views());
+        match pass {
+            Pass::Repair | Pass::Late(_) => rt.sleep(GATHER).await,
+            Pass::Screen | Pass::Fill => rt.sleep(GATHER / 4).await,
+            Pass::StandIn => rt.sleep(STAND_IN_DELAY).await,
+        }
+        // A pass calls every node that shares a partition, so with little CPU to spare, each should do more.
+        self.peers.defer_if_congested().await;
+        let view = views.borrow_and_update().clone();
+        let work = self.settle_all_due(pass, doubts, &view, auditor);
+        match pass {
+            // These may need longer than an epoch lasts to get anywhere, and no last copy waits behind them.
+            Pass::Screen | Pass::Late(_) => work.await,
             // Fetches that are under way when the epoch changes run to their end on their own nodes.
-            race(async { drop(views.changed().await) }, self.settle_all_due(pass, &view, &*auditor)).await;
+            Pass::Repair | Pass::Fill | Pass::StandIn => {
+                race(async { drop(views.changed().await) }, work).await
+            }
         }
     }
 
-    async fn settle_all_due(&self, pass: Pass, view: &View, auditor: &dyn Auditor) {
-        let (doubts, mut due) = (self.doubts_of(pass), Vec::new());
+    async fn settle_all_due(&self, pass: Pass, doubts: &Doubts, view: &View, auditor: &dyn Auditor) {
+        let mut due = Vec::new();
         for claims in doubts.due(self.peers.rt().now()).chunks(DOUBTS_PER_TURN) {
             due.extend(claims.iter().map(|&claim| (Duty::of(view, self.peers.me(), claim.partition), claim)));
             yield_now().await;
@@ -152,29 +170,51 @@ impl Holder {
         // Last copies first. Otherwise in an order of this node's own, so that sources share the work.
         // Stand-ins begin with what the filling node will get last.
         let salt = self.peers.me().0 | 1;
-        let salt = if pass == Pass::StandIn { salt.wrapping_neg() } else { salt };
-        due.sort_by_key(|(duty, claim)| (duty.rank(), u64::from(claim.partition.0).wrapping_mul(salt)));
-        let routine = due.split_off(due.partition_point(|(duty, _)| duty.homes_up <= 1));
-        self.settle_in_batches(pass, due, view, auditor).await;
-        let routine = match pass {
-            Pass::Repair => self.screen(routine, view, auditor).await,
-            Pass::Fill | Pass::StandIn => routine,
-        };
-        self.settle_in_batches(pass, routine, view, auditor).await;
+        // Each epoch begins elsewhere, or a batch that takes longer than one would hold up all the others for good.
+        let start = view.number.wrapping_mul(GOLDEN_RATIO);
+        due.sort_by_key(|(duty, claim)| {
+            let place = u64::from(claim.partition.0).wrapping_mul(salt).wrapping_add(start);
+            (duty.rank(), if pass == Pass::StandIn { place.wrapping_neg() } else { place })
+        });
+        match pass {
+            Pass::Repair => {
+                let routine = due.split_off(due.partition_point(|(duty, _)| duty.homes_up <= 1));
+                due.extend(self.leave_for_screening(routine, view));
+            }
+            Pass::Screen => return self.screen(due, view, auditor).await,
+            // The pass that handed them over has seen to the other targets, but not to dropping or to disputes.
+            Pass::Late(target) if view.losses_accepted == 0 => {
+                for (duty, _) in due.iter_mut().filter(|(duty, _)| !duty.surplus) {
+                    duty.targets.retain(|&mut node| node == target);
+                }
+            }
+            Pass::Late(_) | Pass::Fill | Pass::StandIn => {}
+        }
+        self.settle_in_batches(pass, doubts, due, view, auditor).await;
+    }
+
+    /// How many copies are listed in memory at a time, unless one partition has more.
+    pub(super) fn batch_copies(&self) -> usize {
+        (self.peers.rt().bounds().batch_bytes / LISTED_COPY_BYTES).max(BATCH_COPIES_MIN)
     }
 
     async fn settle_in_batches(
         &self,
         pass: Pass,
+        doubts: &Doubts,
         due: Vec<(Duty, Claim)>,
         view: &View,
         auditor: &dyn Auditor,
     ) {
-        let (doubts, mut due) = (self.doubts_of(pass), due.into_iter().peekable());
+        let (mut due, copies_max) = (due.into_iter().peekable(), self.batch_copies());
         while let Some(rank) = due.peek().map(|(duty, _)| duty.rank()) {
+            let _turn = match pass {
+                Pass::Late(_) => self.deferred.late.turns.acquire().await.ok(),
+                _ => None,
+            };
             let (mut jobs, mut copies) = (Vec::new(), 0);
             while let Some((duty, claim)) =
-                due.next_if(|(duty, _)| copies < BATCH_COPIES && duty.rank() == rank)
+                due.next_if(|(duty, _)| copies < copies_max && duty.rank() == rank)
             {
                 let (digest, list) = (self.store.digest(claim.partition), self.store.list(claim.partition));
                 copies += list.len() + 1;
@@ -182,11 +222,19 @@ impl Holder {
             }
             let batch = Batch::new(pass, doubts, view, auditor);
             match pass {
-                Pass::Repair | Pass::Fill => self.supply_targets(&batch, &jobs).await,
                 Pass::StandIn => self.supply_stand_ins(&batch, &jobs).await,
+                _ => self.supply_targets(&batch, &jobs).await,
             }
             self.conclude(&batch, &jobs);
+            if self.is_overtaken(&batch) {
+                return;
+            }
         }
+    }
+
+    /// Whether there is a newer epoch than the batch's.
+    pub(super) fn is_overtaken(&self, batch: &Batch<'_>) -> bool {
+        self.peers.view().number != batch.view.number
     }
 
     async fn supply_targets(&self, batch: &Batch<'_>, jobs: &[Job]) {
@@ -198,24 +246,27 @@ impl Holder {
         if !(broken(Rule::DropSurplusUnconfirmed) && jobs.iter().any(|job| job.duty.surplus)) {
             join_all(by_target.iter().map(|(&target, jobs)| self.supply(batch, target, jobs))).await;
         }
-        let is_due = |job: &&Job| !batch.deferred.borrow().contains(&job.claim.partition);
-        let due = Vec::from_iter(jobs.iter().filter(is_due));
-        self.drop_surplus(batch, &due).await;
-        self.settle_disputes(batch, due).await;
+        let due = || Vec::from_iter(jobs.iter().filter(|job| !batch.is_left_to_another_pass(job)));
+        self.drop_surplus(batch, &due()).await;
+        self.settle_disputes(batch, due()).await;
     }
 
     pub(super) fn conclude(&self, batch: &Batch<'_>, jobs: &[Job]) {
-        if self.peers.view().number != batch.view.number {
-            return;
-        }
+        let now = self.peers.view();
+        // Whether a copy is in dispute goes by more of an epoch than its partition's circumstances.
+        let still_holds = |partition| {
+            !self.is_overtaken(batch)
+                || (now.losses_accepted == 0
+                    && circumstances(batch.view, partition) == circumstances(&now, partition))
+        };
         let retry_at = self.peers.rt().now() + RETRY + RETRY_PER_REFUSED_COPY * batch.refused.get();
-        for job in jobs {
+        for job in jobs.iter().filter(|job| still_holds(job.claim.partition)) {
             let partition = job.claim.partition;
-            if batch.unconfirmed.borrow().contains(&partition) {
+            if batch.has_failed(job) {
                 batch.doubts.postpone(partition, retry_at);
                 continue;
             }
-            let is_confirmed = batch.pass != Pass::StandIn && !batch.deferred.borrow().contains(&partition);
+            let is_confirmed = batch.pass != Pass::StandIn && !batch.is_left_to_another_pass(job);
             let may_drop = job.duty.surplus && is_confirmed;
             if !may_drop || self.store.count(partition) == 0 {
                 batch.doubts.settle(job.claim);
@@ -226,10 +277,23 @@ impl Holder {
     /// Brings one node up to this one in all the jobs' partitions, and notes those where that failed.
     async fn supply(&self, batch: &Batch<'_>, target: NodeId, jobs: &[&Job]) {
         let Some((condition, differing)) = self.compare_with(batch, target, jobs).await else { return };
-        if batch.pass == Pass::Repair && condition != Condition::Ready {
+        let is_for_fill = match batch.pass {
+            Pass::Repair => condition != Condition::Ready,
+            Pass::Late(_) => matches!(condition, Condition::Refilling | Condition::Full),
+            Pass::Screen | Pass::Fill | Pass::StandIn => false,
+        };
+        if is_for_fill {
             return differing.into_iter().for_each(|job| self.defer(batch, job, condition));
         }
-        let copies = copies_of(differing);
+        let hand_over = async {
+            self.until_target_is_late(batch.pass, target).await;
+            self.deferred.late.hand_over(batch, target, &differing);
+        };
+        race(self.supply_copies(batch, target, condition, &differing), hand_over).await;
+    }
+
+    async fn supply_copies(&self, batch: &Batch<'_>, target: NodeId, condition: Condition, jobs: &[&Job]) {
+        let copies = copies_of(jobs.iter().copied());
         if condition == Condition::Full {
             batch.refused.update(|refused| refused + copies.len() as u32);
         }
@@ -270,14 +334,15 @@ impl Holder {
 
     fn defer(&self, batch: &Batch<'_>, job: &Job, condition: Condition) {
         let Claim { partition, cause, .. } = job.claim;
-        batch.deferred.borrow_mut().insert(partition);
+        batch.leave_to_another_pass(job);
         self.deferred.fills.raise(partition, cause);
         if condition != Condition::Filling {
             self.deferred.stand_ins.raise(partition, cause);
         }
     }
 
-    /// The target's condition, and the jobs whose copies must be listed to it. If it doesn't answer, they all fail.
+    /// The target's condition, and the jobs whose copies must be listed to it. If it doesn't answer, they all fail,
+    /// and if it is late, they may be left to another pass.
     pub(super) async fn compare_with<'a>(
         &self,
         batch: &Batch<'_>,
@@ -296,7 +361,13 @@ impl Holder {
             drop(permit);
             std::future::pending().await
         };
-        let reply = race(self.ask(target, Compare(digests)), overdue).await;
+        let answered = async { Some(race(self.ask(target, Compare(digests)), overdue).await) };
+        let late = async {
+            self.until_call_is_late(batch.pass, target).await;
+            self.deferred.late.hand_over(batch, target, jobs);
+            None
+        };
+        let reply = race(answered, late).await?;
         let Some(reply) = reply.filter(|it| it.are_same.len() == jobs.len()) else {
             jobs.iter().for_each(|job| batch.fail(job));
             return None;
@@ -352,6 +423,11 @@ impl Holder {
                 Presence::Unknown => return batch.fail(job),
             }
             if self.peers.silence(target) > SILENCE || self.pace(None).rate == 0 {
+                return batch.fail(job);
+            }
+            // A late target's batch outlasts its epoch, and the target may no longer be one.
+            let duty_now = || Duty::of(&self.peers.view(), self.peers.me(), job.claim.partition);
+            if self.is_overtaken(batch) && !duty_now().targets.contains(&target) {
                 return batch.fail(job);
             }
             let (object, coverage, source) = (copy.object, copy.coverage.clone(), self.peers.me());

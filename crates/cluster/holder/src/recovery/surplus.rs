@@ -1,9 +1,13 @@
 //! Dropping the copies that this node is no home of: a stand-in's, a former home's, and a draining node's.
 
+use std::future::pending;
+
+use futures::future::select_all;
 use futures::{StreamExt, stream};
+use kelpie_env::race;
 use kelpie_env::sabotage::{Rule, broken};
 use kelpie_store::CopyInfo;
-use kelpie_types::{BLOCK_SIZE, COPIES, Coverage};
+use kelpie_types::{BLOCK_SIZE, COPIES, Coverage, NodeId};
 
 use super::offer::{Batch, FETCHES_PER_NODE, Job, copies_of};
 use crate::Holder;
@@ -24,12 +28,29 @@ impl Holder {
             batch.auditor.audit(suspects).await;
         }
         let drop_one = async |(job, copy): (&Job, &CopyInfo)| {
-            if !self.drop_if_redundant(batch, job, copy).await && self.store.info(copy.object).is_some() {
+            // A proof must be all of one epoch.
+            if batch.is_left_to_another_pass(job) || self.is_overtaken(batch) {
+                return;
+            }
+            // The homes would go on reading for a proof that was given up, so those that have begun are waited for.
+            let is_dropped = race(self.drop_if_redundant(batch, job, copy), async {
+                self.hand_over_once_late(batch, &job.duty.targets, jobs).await;
+                pending().await
+            });
+            if !is_dropped.await && self.store.info(copy.object).is_some() {
                 batch.fail(job);
                 self.catch_up_if_draining(batch, job, copy).await;
             }
         };
         stream::iter(copies).for_each_concurrent(FETCHES_PER_NODE, drop_one).await;
+    }
+
+    /// Waits until one of the `homes` is late, and hands over all the surplus that it would hold up.
+    async fn hand_over_once_late(&self, batch: &Batch<'_>, homes: &[NodeId], jobs: &[&Job]) {
+        let watches = homes.iter().map(|&home| Box::pin(self.until_target_is_late(batch.pass, home)));
+        let home = homes[select_all(watches).await.1];
+        let held_up = jobs.iter().copied().filter(|job| job.duty.surplus && job.duty.targets.contains(&home));
+        self.deferred.late.hand_over(batch, home, &Vec::from_iter(held_up));
     }
 
     /// A home takes back any block that it has replaced before this copy may go, and a full one can't. So this copy takes

@@ -90,6 +90,7 @@ mod sessions;
 mod shards;
 mod short_of_cpu;
 mod sickness;
+mod slow_hosts;
 mod slow_keepers;
 mod snapshot_sockets;
 mod snapshots;
