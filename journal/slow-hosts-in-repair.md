@@ -33,7 +33,7 @@ Since 0.3.0 the holder has nothing else that would slow a starved node's repair 
 
 ## Choice
 
-- **A late target gets a pass of its own** (`late.rs`). It is late if a comparison takes 150 ms beyond the cluster's slack. During long work, an empty comparison each second finds that out. No epoch ends such a pass's batch.
+- **A late target gets a pass of its own** (`late.rs`). It is late if a comparison takes 150 ms beyond the cluster's slack. During long work, an empty comparison each second finds that out. No epoch ends such a pass's batch, but a routine one ends when a last copy is handed over. That rule came from a reading, and has no test of its own.
 - **Screening is a pass of its own,** which no epoch ends. With late targets set aside that gains nothing here. But comparing with 600 peers, eight at a time at 30 ms, takes over 2 s even if none is slow.
 - **Each epoch's pass begins elsewhere,** so that whatever else holds up one batch, such as an audit, can't starve the rest.
 - **A partition is settled by a batch of an earlier epoch** if nothing about its nodes has changed, and no loss has ever been accepted. Dropping a copy still takes all three homes' proof in one epoch.

@@ -14,6 +14,8 @@ pub(crate) struct Doubts {
     serial: Cell<u64>,
     epoch: Cell<u64>,
     pub(super) raised: Signal,
+    /// One with a last copy has been handed over since the pass began, which no epoch would end.
+    pub(super) has_new_last_copy: Cell<bool>,
 }
 
 #[derive(Clone, Copy)]

@@ -24,7 +24,7 @@ use crate::{Auditor, Holder};
 const PROMPT: Duration = Duration::from_millis(150);
 /// A fetch may rightly take long, so this often a target is timed by a comparison of nothing.
 const LOOK_INTERVAL: Duration = Duration::from_secs(1);
-/// Late targets take turns beyond this many, since each batch lists its copies in memory.
+/// Late targets take turns beyond this many, since each batch lists its copies in memory. Last copies take none.
 const BATCHES_AT_ONCE: usize = 32;
 
 pub(super) struct Late {
@@ -64,6 +64,7 @@ impl Late {
                 self.added.notify();
                 doubts
             });
+            doubts.has_new_last_copy.update(|has| has || job.duty.homes_up <= 1);
             doubts.raise(partition, job.claim.cause);
             batch.leave_to_another_pass(job);
         }

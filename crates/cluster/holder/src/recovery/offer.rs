@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use futures::future::join_all;
-use futures::{StreamExt, stream};
+use futures::{FutureExt, StreamExt, stream};
 use kelpie_drives::Presence;
 use kelpie_env::sabotage::{Rule, broken};
 use kelpie_env::{race, yield_now};
@@ -152,7 +152,7 @@ impl Holder {
         let view = views.borrow_and_update().clone();
         let work = self.settle_all_due(pass, doubts, &view, auditor);
         match pass {
-            // These may need longer than an epoch lasts to get anywhere, and no last copy waits behind them.
+            // These may need longer than an epoch lasts to get anywhere. A late target's batch yields to last copies.
             Pass::Screen | Pass::Late(_) => work.await,
             // Fetches that are under way when the epoch changes run to their end on their own nodes.
             Pass::Repair | Pass::Fill | Pass::StandIn => {
@@ -162,6 +162,7 @@ impl Holder {
     }
 
     async fn settle_all_due(&self, pass: Pass, doubts: &Doubts, view: &View, auditor: &dyn Auditor) {
+        doubts.has_new_last_copy.set(false);
         let mut due = Vec::new();
         for claims in doubts.due(self.peers.rt().now()).chunks(DOUBTS_PER_TURN) {
             due.extend(claims.iter().map(|&claim| (Duty::of(view, self.peers.me(), claim.partition), claim)));
@@ -208,8 +209,16 @@ impl Holder {
     ) {
         let (mut due, copies_max) = (due.into_iter().peekable(), self.batch_copies());
         while let Some(rank) = due.peek().map(|(duty, _)| duty.rank()) {
+            let is_routine = due.peek().is_some_and(|(duty, _)| duty.homes_up > 1);
+            let must_yield =
+                || doubts.raised.until(move || (is_routine && doubts.has_new_last_copy.get()).then_some(()));
             let _turn = match pass {
-                Pass::Late(_) => self.deferred.late.turns.acquire().await.ok(),
+                Pass::Late(_) if is_routine => {
+                    let turn =
+                        race(must_yield().map(|()| None), self.deferred.late.turns.acquire().map(Result::ok));
+                    let Some(turn) = turn.await else { return };
+                    Some(turn)
+                }
                 _ => None,
             };
             let (mut jobs, mut copies) = (Vec::new(), 0);
@@ -221,9 +230,15 @@ impl Holder {
                 jobs.push(Job { claim, duty, digest, copies: list });
             }
             let batch = Batch::new(pass, doubts, view, auditor);
-            match pass {
-                Pass::StandIn => self.supply_stand_ins(&batch, &jobs).await,
-                _ => self.supply_targets(&batch, &jobs).await,
+            let work = async {
+                match pass {
+                    Pass::StandIn => self.supply_stand_ins(&batch, &jobs).await,
+                    _ => self.supply_targets(&batch, &jobs).await,
+                }
+                true
+            };
+            if !race(must_yield().map(|()| false), work).await {
+                return;
             }
             self.conclude(&batch, &jobs);
             if self.is_overtaken(&batch) {
