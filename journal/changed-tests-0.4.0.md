@@ -132,6 +132,7 @@ The author of the fixes wrote this table.
 |---|---|
 | `--chores`, seed 136, [bug 3463](bugs/3463-a-withdrawal-supersedes-the-next-attach.md) | It is run like any other seed. Bug 3500's script gains an optional last command, and its own three cases are as they were. |
 | Those of bugs [2864](bugs/2864-forced-attach-is-late.md), [2871](bugs/2871-a-relayed-gateway-loses-its-disks-when-marked-sick.md), [2874](bugs/2874-a-last-holder-is-marked-down-for-two-links.md) and [3540](bugs/3540-lookup-waits-for-a-detour.md) | Only `should_panic` has gone. |
+| That of [bug 2620](bugs/2620-spooled-queue-on-a-hung-drive.md) | It must pass. Its neighbour, `a_page_on_a_hung_drive_is_awaited_…`, had required a wait of 25 s for a page of any age, which was the bug. Its two cases of an old page stood for a rate limit, and are now a test that has one, with the same times. Its young page is given up after 21 s, when it is 25 s old, and it gains an old page with no limit. |
 | That of [bug 3541](bugs/3541-torn-overwrite-refuses-a-removal.md) | It must pass, with five more seeds, and with striped disks too. `a_host_that_did_not_survive_…` has seed 0 back. |
 | That of [bug 2405](bugs/2405-partly-cut-off-gateway-keeps-its-disk.md), now `sickness::a_disk_is_taken_from_a_node_that_receives_no_data` | The same world and limit, with four more seeds, and each also by a forced attach. |
 ## From `808a89dd` on: failures, gateway-only nodes, and what a host sells

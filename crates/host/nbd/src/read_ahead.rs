@@ -13,9 +13,9 @@ use std::task::{Context, Poll, ready};
 use std::time::Duration;
 
 use bytes::{Buf, Bytes};
-use kelpie_event_loop::{Account, yield_turn};
+use kelpie_event_loop::{Account, Outage, yield_turn};
 use kelpie_nbd_wire::transmission::{Command, Request};
-use kelpie_node_api::{OutagePolicy, Volume};
+use kelpie_node_api::{IoError, OutagePolicy, Volume};
 use tokio::io::{AsyncRead, ReadBuf};
 use tokio::time::{Instant, Sleep, sleep};
 
@@ -36,6 +36,7 @@ pub struct ReadAhead<'a, S> {
     chunks: VecDeque<Chunk>,
     /// What follows the chunks.
     spool: Spool,
+    outage: &'a Outage<IoError>,
     last_bytes: LastBytes,
     counter: Counter,
     queued_since: Option<Instant>,
@@ -71,12 +72,13 @@ impl LastBytes {
 }
 
 impl<'a, S: AsyncRead + Unpin> ReadAhead<'a, S> {
-    pub fn new(stream: &'a mut S, account: Account, spool: Spool) -> Self {
+    pub fn new(stream: &'a mut S, account: Account, spool: Spool, outage: &'a Outage<IoError>) -> Self {
         Self {
             stream,
             account,
             chunks: VecDeque::new(),
             spool,
+            outage,
             last_bytes: LastBytes::default(),
             counter: Counter::default(),
             queued_since: None,
@@ -195,7 +197,7 @@ impl<S: AsyncRead + Unpin> AsyncRead for ReadAhead<'_, S> {
     ) -> Poll<io::Result<()>> {
         let this = self.get_mut();
         if this.chunks.is_empty()
-            && let Some((arrived, page)) = ready!(this.spool.poll_pop(cx))?
+            && let Some((arrived, page)) = ready!(this.spool.poll_pop(cx, |since| this.outage.waited(since)))?
         {
             this.keep(arrived, page);
         }

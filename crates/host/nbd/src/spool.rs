@@ -31,6 +31,9 @@ const CHUNKS_PER_PAGE: usize = 4;
 const PAGE_SIZE_MAX: usize = CHUNKS_PER_PAGE * CHUNK_SIZE_MAX;
 /// A page has one time, that of its last byte, so it is closed when it is this old.
 const PAGE_AGE_MAX: Duration = Duration::from_millis(250);
+/// However old a page is, the drive gets this long to give it back.
+const HUNG_AFTER: Duration = Duration::from_secs(3);
+const LOOK_EVERY: Duration = Duration::from_millis(250);
 
 /// A job keeps its thread for as long as the drive hangs. Each event loop has only 32, and needs some to let VMs in
 /// and to look names up.
@@ -125,7 +128,8 @@ struct Writing {
 
 struct Reading {
     job: JoinHandle<io::Result<Vec<u8>>>,
-    overdue: Pin<Box<Sleep>>,
+    began: Instant,
+    next_look: Pin<Box<Sleep>>,
 }
 
 impl Spool {
@@ -189,10 +193,14 @@ impl Spool {
 
     /// Takes out the oldest page, with the time by which it had arrived.
     ///
-    /// It fails if the drive hangs for as long as a request may wait. Only the page says what its requests are, so ending
-    /// the connection is the one answer that they can be given. Their age is no guide, since they may have been behind
-    /// a rate limit.
-    pub fn poll_pop(&mut self, cx: &mut Context<'_>) -> Poll<io::Result<Option<(Instant, Bytes)>>> {
+    /// It fails if the drive hangs until the page's requests are overdue. Only the page says what they are, so ending the
+    /// connection is the one answer that they can be given. `waited` gives their age without the time that they spent
+    /// behind a rate limit.
+    pub fn poll_pop(
+        &mut self,
+        cx: &mut Context<'_>,
+        waited: impl Fn(Instant) -> Duration,
+    ) -> Poll<io::Result<Option<(Instant, Bytes)>>> {
         let page = match self.written.front() {
             Some(&page) => {
                 let reading = self.reading.get_or_insert_with(|| {
@@ -200,11 +208,19 @@ impl Spool {
                     let space = vec![0; page.length];
                     Reading {
                         job: spawn_job(move || read_page(&file, page, space)),
-                        overdue: Box::pin(sleep(PATIENCE)),
+                        began: Instant::now(),
+                        next_look: Box::pin(sleep(HUNG_AFTER)),
                     }
                 });
                 let Poll::Ready(bytes) = poll_job(&mut reading.job, cx) else {
-                    ready!(reading.overdue.as_mut().poll(cx));
+                    loop {
+                        ready!(reading.next_look.as_mut().poll(cx));
+                        // The clock of `waited` may have stopped for good, since nothing runs that would start it.
+                        if waited(page.arrived).max(reading.began.elapsed()) >= PATIENCE {
+                            break;
+                        }
+                        reading.next_look.as_mut().reset(Instant::now() + LOOK_EVERY);
+                    }
                     let why = "the drive that has its spooled requests doesn't answer";
                     return Poll::Ready(Err(io::Error::new(io::ErrorKind::TimedOut, why)));
                 };
@@ -261,7 +277,7 @@ mod tests {
     use std::future::poll_fn;
     use std::sync::RwLock;
 
-    use kelpie_event_loop::Budget;
+    use kelpie_event_loop::{Budget, Outage};
     use kelpie_sim_env::CountingHeap;
 
     use super::*;
@@ -291,7 +307,7 @@ mod tests {
             assert!(poll_fn(|cx| spool.poll_room(cx, CHUNK_SIZE_MAX)).await);
             assert_eq!(spool.written.len(), 1);
             spawn_blocking(|| HEAP.reset()).await.unwrap();
-            assert_eq!(poll_fn(|cx| spool.poll_pop(cx)).await.unwrap().unwrap().1, bytes);
+            assert_eq!(poll_fn(|cx| spool.poll_pop(cx, |_| Duration::ZERO)).await.unwrap().unwrap().1, bytes);
             assert_none_allocated("a queue").await;
 
             let read = ReadSpools::new(Some(directory), budget).begin(&(0..LENGTH as u64)).unwrap();
@@ -312,12 +328,15 @@ mod tests {
     }
 
     /// The seconds after which the reading of a page is given up, unless it is read.
-    async fn given_up_after(age: u64, hang: u64) -> Option<u64> {
+    async fn given_up_after(age: u64, hang: u64, is_throttled: bool) -> Option<u64> {
         let _alone = ONE_TEST_AT_A_TIME.lock().await;
         let directory = SpoolDirectory { free_space_min: 0, ..SpoolDirectory::new(&std::env::temp_dir()) };
         let mut spool = Spool::new(Some(directory), Account::new(Budget::new(1 << 30)));
         spool.push(b"requests", CHUNK_SIZE_MAX, Instant::now());
+        let outage = Outage::new(PATIENCE, ());
+        outage.note_throttled(is_throttled);
         sleep(Duration::from_secs(age)).await;
+        outage.note_throttled(is_throttled);
         assert!(poll_fn(|cx| spool.poll_room(cx, CHUNK_SIZE_MAX)).await);
 
         // A job that gets no thread is like one that hangs, and lets the clock move.
@@ -327,7 +346,7 @@ mod tests {
             drop(threads);
         });
         let began = Instant::now();
-        let page = poll_fn(|cx| spool.poll_pop(cx)).await;
+        let page = poll_fn(|cx| spool.poll_pop(cx, |since| outage.waited(since))).await;
         let waited = page.is_err().then(|| began.elapsed().as_secs());
         assert!(page.is_err() || page.unwrap().unwrap().1 == "requests");
         drive.await.unwrap();
@@ -337,16 +356,26 @@ mod tests {
     /// Bug 2620.
     #[tokio::test(start_paused = true)]
     async fn a_page_on_a_hung_drive_is_awaited_for_as_long_as_a_request_may_wait() {
-        for (age, hang, wait) in [(4, 20, None), (4, 60, Some(25)), (40, 20, None), (40, 60, Some(25))] {
-            assert_eq!(given_up_after(age, hang).await, wait);
+        for (age, hang, wait) in [(4, 20, None), (4, 60, Some(21)), (40, 2, None), (40, 60, Some(3))] {
+            assert_eq!(given_up_after(age, hang, false).await, wait);
         }
     }
 
-    // Known issue: bug 2620.
+    /// Bug 2620.
     #[tokio::test(start_paused = true)]
-    #[should_panic(expected = "its requests had no answer in time")]
+    async fn a_pages_time_behind_a_rate_limit_is_not_held_against_a_hung_drive() {
+        for (age, hang, wait) in [(40, 20, None), (40, 60, Some(25))] {
+            assert_eq!(given_up_after(age, hang, true).await, wait);
+        }
+    }
+
+    /// Bug 2620.
+    #[tokio::test(start_paused = true)]
     async fn an_old_page_on_a_hung_drive_is_given_up_within_30_s_of_its_arrival() {
-        assert!(20 + given_up_after(20, 60).await.unwrap() <= 30, "its requests had no answer in time");
+        assert!(
+            20 + given_up_after(20, 60, false).await.unwrap() <= 30,
+            "its requests had no answer in time"
+        );
     }
 
     /// Bug 2493.

@@ -73,7 +73,7 @@ pub async fn transmit(
     };
     let outbox = Outbox::new(agreement, stream.plain_socket().map(Courier::new));
     let mut connection = Connection {
-        input: ReadAhead::new(stream, account.sibling(), spool),
+        input: ReadAhead::new(stream, account.sibling(), spool, &workshop.outage),
         backlog: Backlog::new(agreement.structured),
         last_failure: None,
         is_refusing: false,
