@@ -4,7 +4,7 @@
 //! has written since waits for that. The log saves such a write in one step, where staging takes two and shares the
 //! holders' drives with every surge. So it is logged however large it is, while that costs few bytes.
 //!
-//! A wrong guess costs only time. A vhost-user guest's relay answers flushes itself, so none of its writes is picked.
+//! A wrong guess costs only time.
 
 use std::collections::VecDeque;
 use std::ops::Range;
