@@ -99,8 +99,6 @@ pub trait Volume: 'static {
     fn note_overdue(&self, _cause: IoError) {}
     /// The request that the front end makes next has queued there for this long.
     fn note_queued(&self, _time: Duration) {}
-    /// The guest has flushed since its last write, and a relay has answered that. It is only a hint.
-    fn note_flush(&self) {}
     /// Runs `job` with this volume on the thread that serves its disk, so that its requests cross no threads. All
     /// volumes of one export have the same at any one time. Dropping the future drops the job soon after.
     ///

@@ -327,12 +327,6 @@ impl Volume for Handle {
         self.queued.set(time);
     }
 
-    fn note_flush(&self) {
-        if let Some(disk) = self.export.live_disk() {
-            disk.writes.journals.borrow_mut().note_flush();
-        }
-    }
-
     async fn until_asked_to_reconnect(&self) {
         let Some(disk) = self.export.live_disk() else {
             return self.gateway.disk(self.disk).reconnection_asked.notified().await;

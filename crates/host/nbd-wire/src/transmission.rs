@@ -15,8 +15,6 @@ pub const CHUNK_ERROR: u16 = 1 << 15 | 1;
 /// A request's flags.
 pub mod flag {
     pub const FUA: u16 = 1 << 0;
-    /// Marks a relay's first write after a flush of its guest's. It borrows the flag that every release ignores.
-    pub const AFTER_FLUSH: u16 = FUA;
     pub const NO_HOLE: u16 = 1 << 1;
     pub const DONT_FRAGMENT: u16 = 1 << 2;
     pub const ONE_EXTENT: u16 = 1 << 3;

@@ -8,7 +8,6 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use kelpie_event_loop::Outage;
-use kelpie_nbd_wire::transmission::flag::AFTER_FLUSH;
 use kelpie_nbd_wire::transmission::{Command, Request};
 use kelpie_node_api::{BLOCK_SIZE, IoError, OutagePolicy, Volume};
 use tokio::time::Instant;
@@ -169,7 +168,7 @@ impl Piece {
 
     async fn execute(
         &self,
-        Workshop { volume, contexts, is_relays, .. }: &Workshop<'_, impl Volume>,
+        Workshop { volume, contexts, .. }: &Workshop<'_, impl Volume>,
         input: Result<Bytes, Failure>,
     ) -> Result<Vec<Bytes>, Failure> {
         let payload = input?;
@@ -177,9 +176,6 @@ impl Piece {
             volume.note_queued(since.elapsed());
         }
         let Self { request, offset, length, .. } = self;
-        if *is_relays && request.has(AFTER_FLUSH) && *offset == request.offset {
-            volume.note_flush();
-        }
         match request.command {
             Command::Read => {
                 let parts = volume.read(*offset, *length).await?;

@@ -8,7 +8,6 @@
 //! After [`Verdict::Opened`] come ordinary requests and simple replies. The reply to a write or a zeroing that has
 //! succeeded is followed by the disk's [`Version::writes`], in eight bytes. Either side may close the link at any time.
 //! A cookie's upper half says how long the relay has held the request. Release 0.2.0 sends zero there, and only echoes it.
-//! A relay answers flushes itself, and marks the next write with `AFTER_FLUSH`. Those before release 0.4.0 mark none.
 
 use std::time::Duration;
 

@@ -90,7 +90,6 @@ pub struct RamDisk {
     clients: watch::Sender<usize>,
     most_clients: Cell<usize>,
     calls: watch::Sender<Vec<Call>>,
-    flushes_noted: RefCell<Vec<usize>>,
     held: watch::Sender<Range<u64>>,
     failure: RefCell<Option<(Range<u64>, IoError)>>,
     refusal: RefCell<Option<Error>>,
@@ -125,11 +124,6 @@ impl AsRef<[u8]> for Lent {
 impl RamDisk {
     pub fn resize(&self, size: u64) {
         self.size.set(size);
-    }
-
-    /// How many calls had been made each time that a relay told of a flush.
-    pub fn flushes_noted(&self) -> Vec<usize> {
-        self.flushes_noted.borrow().clone()
     }
 
     /// Only what it says of itself changes: [`Self::hold`] stands for the limits.
@@ -407,10 +401,6 @@ impl Volume for RamVolume {
             }
         }
         Ok(())
-    }
-
-    fn note_flush(&self) {
-        self.0.flushes_noted.borrow_mut().push(self.0.calls.borrow().len());
     }
 
     async fn flush(&self) -> Result<(), IoError> {

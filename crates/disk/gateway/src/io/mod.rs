@@ -8,7 +8,6 @@ pub(crate) mod edges;
 pub(crate) mod fairness;
 pub(crate) mod gathered;
 pub(crate) mod image;
-pub(crate) mod journals;
 pub(crate) mod line;
 pub(crate) mod meter;
 pub(crate) mod order;

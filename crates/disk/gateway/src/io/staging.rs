@@ -72,22 +72,19 @@ impl Piece<'_> {
 
 impl Disk {
     /// The session to stage a write of this many whole blocks' bytes, if it should be staged.
-    pub(crate) fn stager_for(&self, bytes: usize, is_commit: bool) -> Option<Rc<Session>> {
+    pub(crate) fn stager_for(&self, bytes: usize) -> Option<Rc<Session>> {
         let bytes_min = self.gateway.staging.bytes_min.max(1);
         if (bytes as u64) < bytes_min {
             return None;
         }
         let session = self.live_session().filter(|session| !session.state().is_out_of_space())?;
         let now = session.rt.now();
-        let logged_rate = self.gateway.staging.logged_rate;
-        if is_commit && self.writes.journals.borrow_mut().try_spend(bytes as u64, logged_rate, now) {
-            return None;
-        }
         // A mere burst stays on the log, which answers sooner.
         let is_deep = self.writes.under_way.get() >= DEEP_QUEUE
             && now - self.writes.since.get() >= timeouts::LOGGED_BURST;
         let counted = if is_deep { DEEP_QUEUE * bytes } else { bytes };
-        let is_busy = session.change(|state| state.note_large_write(counted as u64, logged_rate));
+        let is_busy =
+            session.change(|state| state.note_large_write(counted as u64, self.gateway.staging.logged_rate));
         (is_busy || bytes as u64 / ALWAYS_FROM >= bytes_min).then_some(session)
     }
 }

@@ -16,7 +16,6 @@ use crate::disk::Disk;
 use crate::io::client::Client;
 use crate::io::edges::{Edge, Edges, offer_head};
 use crate::io::image::{BLOCK, blocks_of};
-use crate::io::journals::Journals;
 use crate::io::order::{Sequel, Turn, overlap};
 use crate::io::staging::Piece;
 use crate::ownership::attachment::AwaitedWrite;
@@ -49,7 +48,6 @@ pub(crate) struct Writes {
     pub since: Cell<Instant>,
     /// When some were last taken out of the log for lack of room.
     abandoned_at: Cell<Option<Instant>>,
-    pub journals: RefCell<Journals>,
 }
 
 impl Writes {
@@ -284,8 +282,7 @@ impl Client {
         let (edges, stager);
         let mut blocks = Blocks::without_edges(bytes, data);
         edges = Edges::new(self, &turn, bytes, data, offered);
-        let is_commit = data.size() > 0 && self.disk.writes.journals.borrow_mut().note_write(bytes);
-        stager = self.disk.stager_for(blocks.middle.len(), is_commit);
+        stager = self.disk.stager_for(blocks.middle.len());
         // These are boxed, so that a small, aligned write's future doesn't carry them.
         if let Some(stager) = &stager {
             Box::pin(blocks.stage_and_complete(&self.disk, stager, &edges)).await?;
@@ -381,7 +378,6 @@ impl Client {
 
     /// Every answered write is saved, so this only tells a client that is known to have been replaced.
     pub fn flush(&self) -> Result<(), IoError> {
-        self.disk.writes.journals.borrow_mut().note_flush();
         self.unless_fenced(())
     }
 }

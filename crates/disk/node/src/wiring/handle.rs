@@ -186,10 +186,6 @@ impl Volume for Handle {
         self.here().inspect(|served| served.note_queued(time));
     }
 
-    fn note_flush(&self) {
-        self.here().inspect(|served| served.note_flush());
-    }
-
     fn withdrawal(&self) -> Withdrawal {
         match self.1.withdrawal.clone() {
             Some(mut right) => Box::pin(async move { while right.changed().await.is_ok() {} }),

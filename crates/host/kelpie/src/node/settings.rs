@@ -140,8 +140,8 @@ pub struct Flags {
     /// How many threads may serve guests' disks [default: half of the cores, and 8 at most]
     #[arg(long, value_name = "N")]
     gateway_threads: Option<usize>,
-    /// Writes this large go straight to their holders when a disk is busy, and those twice as large do anyway,
-    /// unless they are a journal's [default: 32K] [env: KELPIE_STAGE_FROM]
+    /// Writes this large go straight to their holders when a disk is busy, and those twice as large always
+    /// do [default: 32K] [env: KELPIE_STAGE_FROM]
     #[arg(long, value_name = "SIZE")]
     stage_from: Option<Parsed<Size>>,
     /// A disk is busy when such writes come at more than this much a second, or an eighth of it in a deep

@@ -13,7 +13,6 @@ use std::mem::MaybeUninit;
 use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
 use std::time::Instant;
 
-use kelpie_nbd_wire::transmission::Command;
 use kelpie_node_api::Machine;
 use rustix::event::Timespec;
 use rustix::event::epoll::{self, EventData, EventFlags};
@@ -76,8 +75,6 @@ pub struct Device<'a> {
     answered: Vec<usize>,
 
     requests: Requests,
-    /// The guest has flushed since its last write. The node is told, so that it can find the guest's journal.
-    has_flushed: bool,
     link: Option<Link>,
     awaits_room: bool,
     state: State,
@@ -157,7 +154,6 @@ impl<'a> Device<'a> {
             kicked: VecDeque::new(),
             answered: Vec::new(),
             requests: Requests::default(),
-            has_flushed: false,
             link: None,
             awaits_room: false,
             state: State::Serving,
@@ -260,19 +256,12 @@ impl<'a> Device<'a> {
         while let Some(cookie) = self.requests.unpark() {
             match self.requests[cookie].begin(&self.memory, &disk) {
                 Ok(true) => {
-                    let request = &mut self.requests[cookie];
-                    if request.is_change() {
+                    if self.requests[cookie].is_change() {
                         self.lineage.note_write_sent();
-                    }
-                    if request.command == Command::Write {
-                        request.follows_flush = std::mem::take(&mut self.has_flushed);
                     }
                     self.requests.queue(cookie);
                 }
-                outcome => {
-                    self.has_flushed |= self.requests[cookie].command == Command::Flush;
-                    self.answer(cookie, outcome.map(drop));
-                }
+                outcome => self.answer(cookie, outcome.map(drop)),
             }
         }
     }

@@ -4,7 +4,7 @@ use std::ops::Range;
 use std::time::Instant;
 
 use bytes::Buf;
-use kelpie_nbd_wire::transmission::{self, Command, flag};
+use kelpie_nbd_wire::transmission::{self, Command};
 use kelpie_node_api::{BLOCK_SIZE, SECTOR_SIZE};
 use virtio_bindings::virtio_blk::*;
 
@@ -46,8 +46,6 @@ pub struct Request {
     /// How much the chain had for the device to write, at first.
     room: u64,
     pub command: Command,
-    /// Its present piece is the first that is written after a flush.
-    pub follows_flush: bool,
     /// The bytes of the disk that have yet to be answered for. The present piece is at their start.
     rest: Range<u64>,
     /// More to zero afterwards, last first.
@@ -69,7 +67,6 @@ impl Request {
             chain,
             room,
             command: Command::Unknown,
-            follows_flush: false,
             rest: 0..0,
             later: Vec::new(),
             merged: Vec::new(),
@@ -93,7 +90,7 @@ impl Request {
             }
             VIRTIO_BLK_T_IN | VIRTIO_BLK_T_OUT => return Err(Malformed::BadLength.into()),
             // Every write that has been answered is saved.
-            VIRTIO_BLK_T_FLUSH => self.command = Command::Flush,
+            VIRTIO_BLK_T_FLUSH => {}
             VIRTIO_BLK_T_GET_ID => {
                 self.chain.writable.write(memory, &disk.serial[..disk.serial.len().min(writable as usize)])?
             }
@@ -179,8 +176,7 @@ impl Request {
     pub fn header(&self, cookie: usize) -> [u8; transmission::Request::SIZE] {
         let (offset, length) = (self.rest.start, self.piece_size() as u32);
         let cookie = u64::from(self.held_ms) << transmission::Request::RELAY_COOKIE_BITS | cookie as u64;
-        let flags = if self.follows_flush { flag::AFTER_FLUSH } else { 0 };
-        transmission::Request { flags, command: self.command, cookie, offset, length }.encode()
+        transmission::Request { flags: 0, command: self.command, cookie, offset, length }.encode()
     }
 
     /// The piece's data is this many bytes at the start of these, if it has any that goes with `command`.
@@ -206,7 +202,6 @@ impl Request {
             _ => {}
         }
         self.rest.start += size as u64;
-        self.follows_flush = false;
         if self.rest.is_empty() {
             self.rest = self.later.pop().unwrap_or_default();
         }

@@ -41,19 +41,6 @@ fn every_kind_of_request_works() {
 }
 
 #[test]
-fn the_node_hears_of_a_flush_once_with_the_next_write() {
-    run(async |node, disk| {
-        let mut driver = Driver::start(&node.socket("disk")).await;
-        let requests =
-            [(OUT, 512), (FLUSH, 0), (FLUSH, 0), (IN, 512), (OUT, 2 * MIB), (OUT, 512), (FLUSH, 0)];
-        for (kind, length) in requests {
-            assert_eq!(driver.ask(kind, 0, length).await, OK);
-        }
-        assert_eq!((disk.flushes_noted(), disk.calls().len()), (vec![2], 5));
-    });
-}
-
-#[test]
 fn a_request_may_be_split_anywhere() {
     run(async |node, disk| {
         let mut driver = Driver::start(&node.socket("disk")).await;

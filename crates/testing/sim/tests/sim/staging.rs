@@ -1,7 +1,7 @@
 //! Large writes that are on their holders and not in the log, when the gateway that has their bytes dies.
 
 use kelpie_node::StagingPolicy;
-use kelpie_node_api::{Control, DiskCommand};
+use kelpie_node_api::DiskCommand;
 use kelpie_sim::{Cluster, Guest, Layout};
 
 use crate::rig::*;
@@ -190,26 +190,4 @@ fn a_silent_gateways_successor_soon_reads_the_many_writes_that_it_had_promoted()
             assert!(cluster.rt().now() - began < secs(5), "it took {:?}", cluster.rt().now() - began);
         });
     }
-}
-
-#[test]
-fn a_journals_commit_goes_through_the_log_and_the_data_before_it_does_not() {
-    Cluster::simulate(0, Layout::of(7), async |cluster| {
-        const WRITE_BYTES: u64 = WRITE_BLOCKS * BLOCK as u64;
-        let (guest, gateway, _) = attach_apart(&cluster).await;
-        let staged = async || {
-            cluster.server(gateway).call(async |node| node.metrics().await).await.unwrap().staged_bytes
-        };
-        guest.write(0, pattern(1, 0)).await.unwrap();
-        guest.flush().await.unwrap();
-        guest.write(SLOT, pattern(2, 0)).await.unwrap();
-        assert_eq!(staged().await, 2 * WRITE_BYTES);
-        for write in 1..WRITES {
-            guest.write(write * WRITE_BYTES, pattern(1, write)).await.unwrap();
-        }
-        assert_eq!(staged().await, 2 * WRITE_BYTES);
-
-        cluster.start(gateway);
-        expect_round(&cluster, "disk", 1).await;
-    });
 }
