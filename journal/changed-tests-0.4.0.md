@@ -232,7 +232,8 @@ A model that wrote none of these changes read each change to an existing test or
 
 ## With bugs 4120 to 4126
 
-Nobody else has read this yet. `cinder.rs` expects 7 and 3 of Python's tests, where it had 6 and 1, and they now print a line each. No existing test's steps, assertions or limits changed.
+The author of the change wrote this entry. `cinder.rs` expects 7 and 3 of Python's tests, where it had 6 and 1, and they now print a line each. No existing test's steps, assertions or limits changed.
+
 ## The older survivor, for bugs 3890 and 4000
 
 The author of the change wrote this entry.
@@ -249,3 +250,23 @@ The author of the change wrote this entry.
 | Test | Change |
 |---|---|
 | `guests::devices::a_device_outlives_its_node_and_its_service_…` | It only gained steps, after its load has ended: an open write and a newer one across a kill of the node, and growth under a limit. The newer write is made once the queue is frozen, or after 10 s, so the step doesn't cover what is left of bug 4080. |
+
+## A fourth reading, of `f037016f..70c8f061`
+
+A model that wrote none of these changes read each change to an existing test or harness, and ran nothing. **No test's limit, timing, workload or seed was eased, and no test was deleted.** But a plain `scripts/test` runs fewer seeds, and one case has another outcome. Those two weren't listed above.
+
+| Test | Verdict |
+|---|---|
+| `scripts/test`, the stage `simulator` | **Weaker by default.** It runs the first tenth of each kind's seeds, because the whole sweep takes six core-hours. The stage `large` runs the same 6,816 as before, so a release is checked as strictly only if `large` passes on its commit. |
+| `spool::tests::a_page_on_a_hung_drive_is_awaited_…`, bug 2620 | **One outcome changed, with the rule.** A page that is 40 s old used to outlast a hang of 20 s. Now its connection is closed after 3 s, unless that age was spent behind a rate limit. Both old cases of that age are in a new test with such a limit, with their old outcomes. The waits before giving up are shorter: 21 and 3 s, where both were 25. So it is stricter about time, and asks less about keeping an overdue connection. |
+| `spool::tests::an_old_page_on_a_hung_drive_…` | Stricter. It lost `should_panic`, and has the same numbers. |
+| `spool::tests::the_threads_of_jobs_allocate_no_buffers` | As strict. It only passes the new argument. |
+| `guests::devices::a_device_outlives_…`, its threads | As strict. Every thread that lives is still checked, and reading none fails. The cause of the one failure is a guess, so a repeat would be news. |
+| The same, its new steps | Stricter. They follow the old load, and the search for I/O errors now covers them too. They wait for the freeze, so nothing tests what is left of bug 4080. |
+| Cinder's tests | As strict. The counts match the new tests. The guest's limit on silence now holds for each of three tests, as it did for the one. |
+| `left_out::older_survivor` | Stricter. The code and seeds are the same, and the older node has fewer safeguards. It is still this release's code acting as 0.3.0, and not that binary. |
+| The model `late_writers` | As strict. In the first scenario each new rule's condition is true and the new field stays false, so it has the same states. All eight old rules must still be shown to be needed. |
+| The gateway's `state::tests` | As strict. Their log still commits at once, unless the new test cuts it off. |
+| `environment`, `package` and `holdings` | As strict. They read the manual's pages under their new names, and the command that `package` takes from it is the same. |
+| `detection`, `full_vms`, `secrets`, `sockets`, `csi`, `proxmox`, `backups::keys`, and the unit tests of `peers` | They only gained tests. Those for bugs 1727 and 4100 pass without checking anything unless they are run as root, and the first also needs Linux 6.9. |
+| `lint` | Stricter. It checks links and the generated tables too. |

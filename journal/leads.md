@@ -112,3 +112,16 @@ None of these was run.
 - A view of a container's snapshot can be written, and one that a killed job has left is used again. `create_base` deletes none of the volume's views, which then go by a name that it no longer has.
 - A device service that is killed while a device grows leaves it with timeouts, until the service is back. Requests could then fail if the node died too.
 - A restored disk has a new id, so a backup of it with no key isn't refused, though its name's last backup is encrypted.
+
+## From a second reading of 0.4.0's last changes
+
+None of these was run.
+
+- An upgraded keeper is silent to 0.3.0's fences while it has any note of a stranding (`Keeper::standing`). One host that returns on a copy of its data directory has such notes too. With three or four hosts, or after a power cut, a gateway of 0.3.0 then can't take its disk until an upgraded node has adopted the log. That should take seconds, but we found no test of it.
+- An upgraded holder drops all of a `Free` from 0.3.0 if one of its disks has no keepers that answer, and leaves that garbage to the audits. Until the format is raised, each checkpoint that an audit reads costs a poll of its keepers too. Neither was measured in a large cluster.
+- A late target's routine batch ends whenever a last copy is handed to it. If that copy keeps failing at another target, it is handed over at each retry, and the routine batch may never finish. Late batches of last copies take no turns, so only the number of late targets bounds their memory.
+- A node that has fallen five times needs 120 prompt beats in a row. One whose heartbeats are late once a minute then stays down, and goes out, until it is restarted.
+- A device's freeze probably does nothing on the newest kernels, which refuse a large `nr_requests` before they freeze. The service can't tell, since its child ends in the same way when no request is open. There a write to `io_timeout` seems to freeze instead.
+- `DiskState::resume` ends an attachment that would withhold a committed write, but goes by the last session's commits and not by `saved_serial`. So a write that a restore undid, and that is then refused for lack of room as it is saved again, may be given up with no fence.
+- A socket's note has up to 64 clients that were overtaken, of about 60 bytes each. That can take it past the 4 KiB that are written in place, and a full drive could then refuse a VM.
+- Each time that CSI misses a volume by its name, it lists every disk. That includes each repeat of a delete.
