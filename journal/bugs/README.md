@@ -819,5 +819,6 @@ Each bug that isn't fixed is among the [known issues](../../docs/known-issues.md
 | [4125](4125-template-freed-under-a-reader.md) | Proxmox frees a template that another host is reading | **open** |
 | [4126](4126-a-twin-stops-other-devices.md) | one volume's twin keeps Cinder from bringing other devices back | fixed |
 | [4140](4140-busy-device-fails-as-it-grows.md) | a busy device's requests fail as it grows | fixed |
+| [4180](4180-repair-crawls-when-every-host-is-starved.md) | repair crawls when every host is short of CPU | **open** |
 
 <!-- End of the list. -->
