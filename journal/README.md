@@ -188,7 +188,7 @@ Each has the problem, the options and their figures, what was chosen, and what w
 | [check-of-guests-and-tools](check-of-guests-and-tools.md) | an outsider's saves, migrations, upgrades, imports, backups and bills, for 0.4.0 |
 | [folder-checks](folder-checks.md) | anchors, restores, given-up hosts and the upgrade to 0.4.0, tested from outside |
 | [outside-data-path](outside-data-path.md) | the stamped log, the short path, moves between threads and an upgrade, under power cuts |
-| [outside-release](outside-release.md) | mapped devices, gateway-only nodes and groups of snapshots, under slow hosts and power cuts |
+| [outside-release](outside-release.md) | mapped devices, gateway-only nodes and groups of snapshots, under slow hosts and power cuts; the last check of 0.4.0, with upgrades from 0.3.0 |
 | [outside-layout-and-drivers](outside-layout-and-drivers.md) | striped disks, the drivers' API, devices, and restores around a running node |
 | [outside-schedules](outside-schedules.md) | months of schedules under faults and wrong clocks, the trash, and tampered backups |
 | [pairs-of-faults](pairs-of-faults.md) | broken links, new addresses, dead log devices and gateway-only nodes, two at a time |

@@ -33,7 +33,7 @@ That breaks D12, if a snapshot's read counts as one that shows a write to be los
 
 A write that has filled an edge, and has no record yet, fills it again if any record was left out meanwhile. That has a counter of its own, since the mark that an abandonment leaves would turn timeouts into `ENOSPC`.
 
-The scripts are in `failed_writes.rs`. Six of them fail without the fix. A seventh guards the second row, and a unit test of the state guards the third. The steps above weren't repeated on real nodes.
+The scripts are in `failed_writes.rs`. Six of them fail without the fix. A seventh guards the second row, and a unit test of the state guards the third. On real nodes, [an outside test](../outside-release.md#the-final-build) found that the steps above now leave `A`.
 
 A wrong guess: the first scripts sent the later write 24 s into the cut. By then the writer had deposed itself, so that write had no record, and the expected failure passed. They now send it after 10 ms, and give the first write up after 1 s.
 

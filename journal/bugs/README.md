@@ -819,6 +819,7 @@ Each bug that isn't fixed is among the [known issues](../../docs/known-issues.md
 | [4125](4125-template-freed-under-a-reader.md) | Proxmox frees a template that another host is reading | **open** |
 | [4126](4126-a-twin-stops-other-devices.md) | one volume's twin keeps Cinder from bringing other devices back | fixed |
 | [4140](4140-busy-device-fails-as-it-grows.md) | a busy device's requests fail as it grows | fixed |
+| [4160](4160-probation-puts-a-well-host-out.md) | a host that is well again is kept down until it goes out, and two more failures then stop five hosts | **open** |
 | [4180](4180-repair-crawls-when-every-host-is-starved.md) | repair crawls when every host is short of CPU | **open** |
 
 <!-- End of the list. -->

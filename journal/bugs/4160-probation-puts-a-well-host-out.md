@@ -1,0 +1,41 @@
+# Bug 4160: a host that is well again is kept down until it goes out, and two more failures then stop five hosts
+
+Status: open.
+
+Harm: stop.
+
+Known issue: **Hosts and drives.** A host that was paused or cut off twice within ten minutes stays down for 10 to 60 s after it is well. In a cluster of five, if two others fail in that time, requests wait about 3 s. If the first is `out` by then, disks stop although three hosts are running. Nothing is lost. Bring one of the two back. A short `--repair-after` makes this more likely. No test repeats it.
+
+This is a regression, from the fix of [bug 3701](3701-a-slow-host-goes-down-and-up.md).
+
+## How it showed
+
+[An outside test](../outside-release.md#the-final-build) asked what that fix assumes. With five hosts under load:
+
+1. Cut one host off for 6 s, and leave it well for 12 s. Do that three times. It is then still down.
+2. Kill two others, neither of them a gateway.
+
+| Release | `--repair-after` | Runs | After step 2 |
+|---|---|--:|---|
+| 0.4.0 | 10 s | 1 | The first host went out. Requests failed after 25 s, and went on failing until one of the two was started |
+| 0.4.0 | 5 min, the default | 1 | It came up, and no request failed. The longest wait was 3.4 s |
+| 0.3.0 | 10 s | 1 | It had been up all along. The longest wait was 0.1 s |
+
+It first showed in a random run with 10 s, which had a shorter rest, and a pause in place of one cut. Every read was right in all four.
+The stop breaks S7, and so does the wait, since S7 promises no wait for detection.
+
+## Cause
+
+After its third fall a node must be answered promptly for 20 s before it asks to be up. But `Downtime::overdue` gives a node that is down and answers only 5 s beyond `--repair-after`, which used to be enough.
+So the well host went out about 16 s after it was marked down. In both stops that was a second or two after the kills, before they had been noticed.
+
+That leaves four voters, of which two are dead, and no epoch was agreed until one of them returned. Probation is waived while three hosts or fewer are up, but it takes an epoch to say so.
+
+By reading, the default is affected too, if a host's second or later fall lasts over four minutes, and two others die during its probation. That wasn't run.
+
+## Possible fixes
+
+None was tried, since the release was frozen.
+
+- No probation unless five other hosts are up. That would end the wait too.
+- No probation for a node that is out, or is about to be. A slow host would then come and go again, once in each `--repair-after`.
