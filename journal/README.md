@@ -225,7 +225,7 @@ Each has the problem, the options and their figures, what was chosen, and what w
 | [separate-machines](separate-machines.md) | a host's peak on a dozen small machines, and a limit that choked the keepers |
 | [last-races](last-races.md) | the real drive, LTO, the allocator and write-back's window, each by itself |
 | [figures-by-commit](figures-by-commit.md) | full-length runs of the rebuilt data path; older ones with Ceph, aged stores and twelve machines |
-| [earlier-figures](earlier-figures.md) | the results from before the data path was rebuilt |
+| [earlier-figures](earlier-figures.md) | the results of 0.1.0 to 0.3.0, of Ceph, and of earlier builds of 0.4.0 |
 | [comparisons](comparisons.md) | the runs that the docs no longer show, and how much the machine matters |
 | [smooth-load](smooth-load.md) | the first comparison with Ceph, on a load that flattered us |
 | [cpu-and-tail](cpu-and-tail.md) | the baseline, and the bottlenecks after it |

@@ -1,6 +1,6 @@
 # A plan for the data path
 
-This is the plan as it was made; [performance.md](../docs/performance.md) has what came of it. The gains are estimates, from an earlier profile, a prototype, and the slow requests that were logged on [six hosts](six-hosts.md). The six jobs touch different files.
+This is the plan as it was made; [earlier-figures.md](earlier-figures.md#020-on-six-hosts) has what came of it. The gains are estimates, from an earlier profile, a prototype, and the slow requests that were logged on [six hosts](six-hosts.md). The six jobs touch different files.
 
 These interfaces come first, with the present behaviour behind them:
 

@@ -1,6 +1,6 @@
 # The real drive, LTO, the allocator, and write-back's window
 
-Each was raced by itself on a quiet 32-core VM, by [the usual method](../docs/performance.md#method), in one or two short runs. One binary's runs differ by 10 to 30%, so only a large effect could show. Nothing was changed as a result.
+Each was raced by itself on a quiet 32-core VM, by [the usual method](earlier-figures.md#the-method-for-020), in one or two short runs. One binary's runs differ by 10 to 30%, so only a large effect could show. Nothing was changed as a result.
 
 ## The real drive
 

@@ -107,4 +107,4 @@ The final build then ran once beside 0.3.0, at half length: a p99 after the free
 
 ## Not done
 
-Nothing here was tuned on `six-hosts:drive` or its capped form, and [their runs](../docs/performance.md#other-rows-in-short-runs) mostly show the drive's own stalls. If the capped row's is real, suspect three long batches and a quicker repair in the queue that the logs share. Hedges of long reads have since got [a budget](capped-drive.md).
+Nothing here was tuned on `six-hosts:drive` or its capped form, and [their runs](earlier-figures.md#other-rows-in-short-runs) mostly show the drive's own stalls. If the capped row's is real, suspect three long batches and a quicker repair in the queue that the logs share. Hedges of long reads have since got [a budget](capped-drive.md).

@@ -72,7 +72,7 @@ So by these figures the order is: the path of a commit, staging in a surge, and 
 
 ## After the work on it
 
-`dcd6ae87` took turns with 0.3.0 in `six-hosts:devices`, both as plain release builds. [The manual](../docs/performance.md#beside-030) has the waits, and [another page](surges.md) the traces.
+`dcd6ae87` took turns with 0.3.0 in `six-hosts:devices`, both as plain release builds. [Earlier figures](earlier-figures.md#beside-030) have the waits, and [another page](surges.md) the traces.
 
 | Seed; build | The VM's wait for its host, s | p99 before; after, ms | Three copies, s | CPU before; after, µs | Busiest thread before; while copying, % | Requests of 10 ms or more, after the fault: staging; commit, % |
 |---|--:|--:|--:|--:|--:|--:|
@@ -86,4 +86,4 @@ So by these figures the order is: the path of a commit, staging in a surge, and 
 Only the third pair was quiet on both sides, and 0.3.0 had the longer wait for the host in all three. **The order of causes hasn't changed:** slow requests still mostly stage, and the typical write, at 3.5 ms, is still 17 times its limit.
 The repair now ends within the load, and brings the busiest thread near to full.
 
-[Short runs of the other rows](../docs/performance.md#other-rows-in-short-runs) leave two questions. Both first runs on a shared drive met stalls of it, and were far worse than 0.3.0's. Three more pairs went the other way, but the capped row's one bad run wasn't repeated. Nor was a quiet disk's p99 of 25 ms beside a busy one, in one run of two.
+[Short runs of the other rows](earlier-figures.md#other-rows-in-short-runs) leave two questions. Both first runs on a shared drive met stalls of it, and were far worse than 0.3.0's. Three more pairs went the other way, but the capped row's one bad run wasn't repeated. Nor was a quiet disk's p99 of 25 ms beside a busy one, in one run of two.
