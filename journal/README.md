@@ -98,6 +98,7 @@ Each has the problem, the options and their figures, what was chosen, and what w
 | [many-drives](many-drives.md) | a store for each drive, against a node for each; telling a busy drive from a hung one |
 | [bad-reads](bad-reads.md) | one bad read proves nothing |
 | [slow-writes](slow-writes.md) | each step of the slowest writes, their limit and the rig's share; logging a journal's commits |
+| [last-timings](last-timings.md) | 0.4.0 beside 0.3.0, and the commands that users wait for |
 | [surges](surges.md) | the slowest writes traced; overlapping staged writes, who goes first on a drive, and a quicker repair |
 | [staged-stalls](staged-stalls.md), [late-stores](late-stores.md) | keeping guests from waiting for a store's upkeep, and for its loading |
 | [connections](connections.md) | one lasting connection that all lanes share, and dedicated ones for busy peers |

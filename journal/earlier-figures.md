@@ -404,3 +404,8 @@ One disk's deep queues gain nothing, and [its small writes may be slower](last-r
 - A drive for each node on a quiet network, which is how Kelpie is meant to run. [Scale](../docs/scale.md) has runs on separate machines.
 - `six-hosts-aged`, whose goal is 1.5 times the fresh figures. [An earlier commit](figures-by-commit.md#ceph-and-aged-stores) had three times, on one gateway.
 - `neighbour-1m:3gbit` against 0.1.0, and Ceph on a drive.
+
+## Backups and listings
+
+`scripts/backup-times /usr/bin` under 0.2.0, with about 400 MiB of programs in memory, took 0.93 s for a backup of 143 MiB, 0.88 s for a restore, and 0.19 s after 5 MiB of change. `qemu-img` took 2.7 s for 163 MiB, and 1.6 s.
+With the tests' build on a busy machine, `scripts/many-disks` took 0.34 s for a page, 0.25 for a label, 1.1 for the first listing, 1.7 for `df`, 0.45 to 0.76 for later ones as JSON, and 0.78 to 1.15 as a table.

@@ -81,7 +81,9 @@ None of these was run to a result.
 - Two takeovers took 6.2 s, with a paused gateway and two broken links. They may have had to wait for a keeper.
 - A gateway that reaches only one host among hundreds may take minutes to find it as a relay. That is only reasoned.
 - One `disk undelete` took 499 ms, where its like take 25.
-- `freeze-after-blip` had [waits of 5 s](shared-trouble.md#at-full-size), in its one run at full size. The drive stalled too, and it wasn't traced.
+- In `freeze-after-blip`, [some disks return](shared-trouble.md#again-with-the-timeline) over a second after the switch, and in one run of five the freeze then cost 482 ms. One run's 5 s on a stalling drive didn't recur.
+- Under storms [the last build](last-timings.md) had a p99 of 9 s and a wait of 23.8 s, in its one run, on a VM that was somewhat short of CPU. A request fails at 25 s. Nothing shows whether the late changes for lagging hosts had a part in it.
+- One disk's uncached reads and lone writes, and a quiet disk beside a busy one, are [slower than in 0.3.0](last-timings.md). None was profiled.
 - In one run of `neighbour` on a drive, the busy disk was 67% faster beside the quiet one than alone. So that run says nothing of what it loses.
 - Of the 19 outside scripts that showed faults of 0.3.0, 13 ran once on `04ec04bb` and showed none. The other six couldn't start, for want of Python's `nbd` module: two on btrfs, two on outages, a changed address, and a key file with a byte order mark.
 

@@ -76,8 +76,35 @@ One run of `freeze-after-blip` at `04ec04bb`, with seed 11, **missed every goal 
 | Another program's longest sync, ms | 767 | 135 |
 
 Three copies were back in 24 s. **It wasn't traced,** and the run's timeline wasn't kept. A median of 181 ms is more than a blip of 1 s in 12 explains, so the drive was probably behind already, and some of the later waits are that backlog's.
-But a quarter of the disks waited over 1 s, and up to 5, while the drive's longest sync was 135 ms. That is like the waits in the first table, so **the mend is unproven on real nodes.**
-Next, run `freeze-after-blip:tmpfs` beside `freeze:tmpfs:10gbit`, and under 0.3.0. At 3c280539 the two outside scripts showed nothing in three runs each, on a busy machine.
+But a quarter of the disks waited over 1 s, and up to 5, while the drive's longest sync was 135 ms. That is like the waits in the first table, so that run left the mend unproven.
+At 3c280539 the two outside scripts showed nothing in three runs each, on a busy machine.
+
+### Again, with the timeline
+
+**The 5 s didn't recur.** These had quiet 32-core VMs, and no run was void. Waits are the longest of any kind, in ms.
+
+| Row; seed | Build | Ended before the freeze | Ended after it | Began after it | Durable p99 after | Disks over 1 s after, % |
+|---|---|--:|--:|--:|--:|--:|
+| `freeze:tmpfs:10gbit --scale 0.35`; 1 | `e24684d6` | 13 | 12 | 12 | 5.3 | 0 |
+| `freeze-after-blip:tmpfs`; 11 | the same | 1,759 | 1,317 | 30 | 9.0 | 5 |
+| … 12 | the same | 1,797 | 1,841 | 98 | 851 | 10 |
+| … 13 | the same | 1,630 | 521 | **482** | 6.3 | 0 |
+| … `--scale 0.3`; 14 | a later one, with journals logged | 1,717 | 21 | 12 | 6.1 | 0 |
+| … 14 | 0.3.0 | 1,805 | 3,062 | **3,059** | 2,451 | 30 |
+| … 15 | `70c8f061` | 1,791 | 1,737 | 63 | 587 | 5 |
+| `freeze-after-blip`, on the drive; 11 | `e24684d6` | 1,939 | 1,929 | 1,123 | 1,443 | 55 |
+
+For each tenth of a second from the switch's failure, these are the requests answered, and the longest wait of those that fell due, with seed 13. The switch returns at 1.0, and the host freezes at 2.0.
+
+| s | 0.0 | 0.5 | 1.0 | 1.3 | 1.4 | 1.5 | 1.6 | 1.7 | 1.8 | 1.9 | 2.0 | 2.2 | 2.4 | 2.5 |
+|---|--:|--:|--:|--:|--:|--:|--:|--:|--:|--:|--:|--:|--:|--:|
+| Answered | 15 | 0 | 0 | 0 | 381 | 2,014 | 332 | 1,223 | 2,035 | 704 | 343 | 299 | 258 | 392 |
+| Longest wait | 1,563 | 1,314 | 842 | 573 | 487 | 393 | 306 | 212 | 124 | 521 | 482 | 318 | 66 | 11 |
+
+- Nothing is answered until 1.4 s, which fits TCP's third retransmission, and the last disks return at 1.9 to 2.1. So most of what ends after the freeze is the blip's own wait. Why some take over 1.8 s wasn't traced.
+- **The mend works on real nodes:** 0.3.0 then waited 3 s more for the frozen keeper, and no run of 0.4.0 did.
+- With seed 13, waits that began around the freeze all ended half a second after it. That fits a spell that was ended by the longer quiet, of 500 ms, but wasn't traced. It misses the row's goal of 250 ms, and breaks no promise.
+- On the drive, the backlog took 2.5 s more to clear, and there was a second wait of 1.1 s, 6 s after the freeze.
 
 ## What is left
 

@@ -1,7 +1,7 @@
 # Each step of a slow durable write
 
 **The problem.** After [the last work on it](surges.md) the main number was 22 to 29 ms, for a goal of 10, and the plan was to stream large writes and spare them drive operations.
-**The goal is still missed, at 26 to 30 ms, and 68 in [one run of six](#in-the-other-order).** No step has more than a fifth of the slowest waits, so no one change can halve them. [Logging journals' commits](#logging-a-journals-commits) gave 18 and 20 ms, but isn't in this release.
+**The goal is still missed, at 23 to 27 ms in [the last build](last-timings.md), and 68 in [one run of an earlier one](#in-the-other-order).** No step has more than a fifth of the slowest waits, so no one change can halve them. [Logging journals' commits](#logging-a-journals-commits) [takes off about a fifth](#logging-them-again-over-both-protocols), but isn't in this release.
 
 ## Method
 
@@ -75,6 +75,43 @@ These are plain release builds, in turn on one such VM, with seeds 1 to 3 and th
 - **It is the first thing to take up again.** It took a quarter to a third off the p99 in both of its runs, for 2% more bytes. There was no time for a third, and it was timed too late to be checked under faults on real nodes. The 300 simulated tests that were run with it pass.
   It does nothing over vhost-user, whose relay answers flushes by itself, and would have to mark the write that follows one. Its cost to one disk's large writes wasn't timed.
 - **`bd0ae2c0` was slower than `808a89dd` after the freeze for all three seeds,** and took 2 to 3% more CPU. The ranges nearly meet, and it always ran second. No commit between them was timed by itself.
+
+## Logging them again, over both protocols
+
+`9e6b2efc` is the same change, and `e94dc974` has a relay mark the first write after a flush. The mark is NBD's FUA flag, which 0.3.0 accepts and ignores. `70c8f061` reverts both: bug 4080 still had a fix left to try, and no speed work lands before those. **Reverting that commit is the first speed work to do.**
+
+Sending the flush itself to the node was only thought about, since it costs a round trip for a third as many requests again. So was finding journals with no flushes, as short writes that continue the last, which would also pick an install's files.
+
+These are of `e24684d6` with and without them, in turn, after a run that wasn't counted. Each protocol had its own VM. Over vhost-user, "without" is the same binary with a scratch switch. No run was void.
+
+| `six-hosts:devices` | NBD, seeds 21 to 23: with | Without | vhost-user, 31 to 33: with | Without |
+|---|--:|--:|--:|--:|
+| **p99 after the freeze, ms** | **26.8, 23.4, 18.7** | 30.2, 27.5, 23.4 | **25.8, 19.4, 23.3** | 40.1, 33.2, 31.5 |
+| … before it | 26.4, 22.3, 18.7 | 30.2, 30.2, 22.1 | 32.0, 23.1, 24.8 | 31.7, 22.5, 26.7 |
+| … not surging, after it | 25.3, 21.7, 16.9 | 24.2, 20.9, 17.9 | 23.1, 17.3, 20.4 | 32.0, 27.6, 21.1 |
+| p99.9 | 46, 38, 40 | 46, 45, 37 | 49, 34, 48 | 56, 72, 50 |
+| Longest of any kind | 214, 191, 215 | 203, 188, 194 | 216, 190, 224 | 209, 301, 218 |
+| … before the freeze | 1,855, 197, 185 | 223, 177, 309 | 220, 234, 218 | 273, 226, 231 |
+| Three copies, s | 30.4, 28.2, 28.5 | 28.0, 28.2, 28.1 | 30.6, 28.2, 30.3 | 32.6, 30.0, 30.8 |
+| CPU for an I/O, µs | 552, 532, 528 | 557, 534, 518 | 586, 572, 581 | 581, 560, 562 |
+| Drive bytes | 4.69, 4.76, 4.74 | 4.68, 4.68, 4.71 | 4.72, 4.75, 4.73 | 4.68, 4.71, 4.65 |
+| The VM's wait for its host's cores, s | **227**, 6, 4 | 7, 3, 2 | 13, 5, 14 | 18, 7, 14 |
+
+It won all six pairs after the freeze, by 11 to 20% over NBD and 26 to 42% over vhost-user. But over vhost-user it was level before the freeze, so some of that gain may be luck. Over NBD it did nothing for the p99.9, or for guests that weren't surging. Slow requests still spent 54 to 72% of their time staging.
+
+One disk's writes in order, with a flush after every eight (`kelpie bench --mix seq-write --request-size SIZE --depth N`), for 3 s on tmpfs and 10 Gbit/s links:
+
+| MiB/s | With | Without |
+|---|--:|--:|
+| 1 MiB at depth 16 | 442, 447, 447 | 451, 451, 447 |
+| 128 KiB at depth 16 | 390, 402, 401 | 408, 411, 416 |
+| 128 KiB at depth 1 | 109, 116, 104 | 97, 101, 99 |
+| 64 KiB at depth 1 | 82, 84, 77 | 66, 72, 73 |
+
+**The 400 ms under storms didn't repeat.** With seeds 31 and 32, the p99 after the freeze was 5,616 and 2,185 ms with it, against 640 and 3,381, and the longest wait 24.8 and 17.3 s, against 9.5 and 20.1. The VM waited 52 s for its host in the first of those, and 2 in the others. That row varies fivefold by itself, so two pairs settle nothing.
+
+**Is it safe?** This is from reading. It only chooses the log, as any write under 32 KiB does, so a guest gains no new way to load the keepers. Both kinds of write are admitted against the same log space and dirty memory, and a disk that is out of space stages nothing anyway. It keeps four positions for each disk.
+The budget is for each disk, so a host with many databases that commit over 64 KiB at a time would send its log devices more. That wasn't timed. 95 scripts of the write path and 37 tests of the relay passed with it. The sabotage tests, the sweep and the audit weren't run.
 
 ## In the other order
 
