@@ -125,5 +125,4 @@ None of these was run.
 - A node that has fallen five times needs 120 prompt beats in a row. One whose heartbeats are late once a minute then stays down, and goes out, until it is restarted.
 - A device's freeze probably does nothing on the newest kernels, which refuse a large `nr_requests` before they freeze. The service can't tell, since its child ends in the same way when no request is open. There a write to `io_timeout` seems to freeze instead.
 - `DiskState::resume` ends an attachment that would withhold a committed write, but goes by the last session's commits and not by `saved_serial`. So a write that a restore undid, and that is then refused for lack of room as it is saved again, may be given up with no fence.
-- A socket's note has up to 64 clients that were overtaken, of about 60 bytes each. That can take it past the 4 KiB that are written in place, and a full drive could then refuse a VM.
 - Each time that CSI misses a volume by its name, it lists every disk. That includes each repeat of a delete.

@@ -13,7 +13,6 @@ mod relays;
 mod socket;
 #[cfg(test)]
 mod tests;
-mod turns;
 
 use std::cell::RefCell;
 use std::collections::BTreeMap;
@@ -34,7 +33,6 @@ pub use self::arriving::Arriving;
 pub use self::directories::Directories;
 use self::note::{Note, Service};
 pub use self::note::{declare, noted};
-pub use self::socket::in_turn;
 use self::socket::{CLIENT, Servers, Socket};
 use super::devices::Devices;
 use super::joining::Joining;

@@ -26,7 +26,6 @@ use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_128;
 
 use super::process::Process;
-use super::turns::Turns;
 
 const SUFFIX: &str = ".reserved";
 /// A file of its own, so that the note stays as 0.2.0 wrote it.
@@ -40,8 +39,6 @@ pub struct Note {
     pub node: String,
     pub service: Option<Service>,
     pub clients: Vec<Client>,
-    #[serde(default, skip_serializing_if = "Turns::is_empty")]
-    pub turns: Turns,
     /// The spare note is stored as if for a socket at this path.
     #[serde(skip)]
     spare: Option<PathBuf>,
@@ -125,7 +122,7 @@ pub fn noted_socket(file: &Path) -> Option<PathBuf> {
 
 impl Note {
     pub fn new(node: &str) -> Self {
-        Self { node: node.into(), service: None, clients: Vec::new(), turns: Turns::default(), spare: None }
+        Self { node: node.into(), service: None, clients: Vec::new(), spare: None }
     }
 
     /// The socket's note, or else its spare, or else a new one of `node`'s. Spares' paths begin with `spares`.

@@ -14,7 +14,7 @@ use std::time::Duration;
 
 use kelpie_event_loop::{GuardedListener, GuardedStream};
 use kelpie_nbd::Departure;
-use kelpie_node_api::{Error, Protocol, Refusal, ReservedExport};
+use kelpie_node_api::Protocol;
 use kelpie_vhost::{Launcher, Serial, declaration};
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use rustix::fs::{Access, Mode};
@@ -26,8 +26,7 @@ use tracing::warn;
 
 use super::SocketError;
 use super::note::{Client, Note, NotedRelay, Service, mark_outcast, remove_if_present, unmark_outcast};
-use super::process::{Process, boot};
-use super::turns::Unseen;
+use super::process::Process;
 use crate::node::joining::Joining;
 
 /// A set-group-ID directory gives the socket its group, which is how a VM's user is let in.
@@ -50,34 +49,6 @@ const ACCEPT_RETRY: Duration = Duration::from_millis(250);
 tokio::task_local! {
     /// The process that a task serves at a VM's socket.
     pub static CLIENT: Option<Process>;
-    /// An NBD client's socket, and the client if the node can't see it.
-    static TURN: (Rc<Socket>, Option<Unseen>);
-}
-
-/// Opens the export for the client that this task serves, unless another has had it since that one was last here.
-pub async fn in_turn<T>(export: &str, open: impl Future<Output = Result<T, Error>>) -> Result<T, Error> {
-    let Ok((socket, client)) = TURN.try_with(Clone::clone) else { return open.await };
-    let check = || {
-        if !client.is_some_and(|it| socket.note.borrow().turns.is_overtaken(export, it)) {
-            return Ok(());
-        }
-        let why = "another process has had the disk while this one was away, so its caches may be stale; restart it";
-        warn!(path = %socket.path.display(), "refused a client at a VM's socket: {why}");
-        Err(Refusal::Unsafe { why: why.into() })
-    };
-    check()?;
-    let opened = open.await?;
-    // The other may have had it during the wait.
-    check()?;
-    let before = socket.note.borrow().turns.clone();
-    if client.is_some() || !before.is_empty() {
-        socket.change_note(|note| note.turns.begin(export, client)).map_err(|cause| {
-            warn!(path = %socket.path.display(), %cause, "cannot note that a client has opened a VM's socket");
-            socket.note.borrow_mut().turns = before;
-            Error::Unavailable
-        })?;
-    }
-    Ok(opened)
 }
 
 pub struct Servers {
@@ -109,8 +80,6 @@ enum Rejection {
 
 struct Admitted {
     process: Option<Process>,
-    /// Only for a snapshot's reader or a relay is it unset along with `process`, unless the kernel is too old.
-    unseen: Option<Unseen>,
     connection: u64,
     /// The client is served only if it names the export.
     needs_secret: bool,
@@ -369,11 +338,6 @@ impl Socket {
         service: &Service,
     ) -> Result<(Admitted, Option<Rejection>), Rejection> {
         let process = stream.peer_pid()?.and_then(Process::identify);
-        // A relay checks the disk's last writer itself, and a snapshot has many readers and never changes.
-        let takes_turns =
-            service.socket.protocol == Protocol::Nbd && ReservedExport::parse(&service.export).is_some();
-        let serial = if takes_turns && process.is_none() { stream.peer_serial()? } else { None };
-        let unseen = serial.and_then(|serial| Some(Unseen { boot: boot()?, serial }));
         let mut note = self.note.borrow_mut();
         note.forget_exited();
         let is_its_own = |client: &Client| client.process == process && client.export != service.export;
@@ -411,7 +375,7 @@ impl Socket {
         };
         let noted = self.change_note(|note| note.clients.push(client));
         noted.inspect_err(|_| _ = self.note.borrow_mut().clients.pop())?;
-        Ok((Admitted { process, unseen, connection, needs_secret: doubt.is_some(), relay }, doubt))
+        Ok((Admitted { process, connection, needs_secret: doubt.is_some(), relay }, doubt))
     }
 
     async fn serve(
@@ -421,15 +385,12 @@ impl Socket {
         service: Service,
         servers: Rc<Servers>,
     ) {
-        let Admitted { process, unseen, connection, needs_secret, relay } = admitted;
+        let Admitted { process, connection, needs_secret, relay } = admitted;
         if let Some(relay) = &relay {
             return self.serve_relay(relay, Some(stream), connection, &servers).await;
         }
         let serving = servers.nbd.serve_reserved(stream, &service.disk, &service.export, needs_secret);
-        let departure = CLIENT.scope(process, TURN.scope((self.clone(), unseen), serving)).await;
-        if let Some(client) = unseen.filter(|_| departure == Departure::Orderly) {
-            self.note.borrow_mut().turns.end(client);
-        }
+        let departure = CLIENT.scope(process, serving).await;
         // Otherwise the client is being cut off, and will try to come back.
         if !*servers.stopping.borrow() {
             self.note_departure(connection, departure, &service.disk);
