@@ -270,3 +270,9 @@ A model that wrote none of these changes read each change to an existing test or
 | `environment`, `package` and `holdings` | As strict. They read the manual's pages under their new names, and the command that `package` takes from it is the same. |
 | `detection`, `full_vms`, `secrets`, `sockets`, `csi`, `proxmox`, `backups::keys`, and the unit tests of `peers` | They only gained tests. Those for bugs 1727 and 4100 pass without checking anything unless they are run as root, and the first also needs Linux 6.9. |
 | `lint` | Stricter. It checks links and the generated tables too. |
+
+## After the fix of bug 3890
+
+| Test | Change |
+|---|---|
+| `undone::a_later_folders_checkpoint_is_never_read_as_committed`, in the log's crate | It failed, since no read gave a mark. It ran in the oldest format, where that fix refuses a mark that only two keepers of five can vouch for: those may be survivors of 0.3.0. It now has the same faults and assertion in format 12, and a second test requires the refusal in format 11. So until `cluster upgrade`, holders' audits of a disk wait while three of its keepers are dead or in doubt. |

@@ -122,20 +122,34 @@ fn a_later_folder_is_emptied_before_it_is_seated_again() {
     }
 }
 
-#[test]
-fn a_later_folders_checkpoint_is_never_read_as_committed() {
+/// What twenty reads give, with one keeper dead and two on later folders.
+fn marks_beside_later_folders(format: u32) -> Vec<Bytes> {
     let (mut rig, _writer, tuesday) = undo_tuesday(5, 0, false);
+    let epoch = Epoch { format, ..Epoch::clone(&rig.views.borrow()) };
+    rig.views.send_replace(View::new(epoch));
     rig.nodes[0].machine.kill();
     [3, 4].into_iter().for_each(|node| rig.reboot(node, Some(&tuesday[node])));
     let logs = rig.nodes[4].logs.clone();
-    let marks = rig.on(4, async move {
+    rig.on(4, async move {
         let mut marks = Vec::new();
         for _ in 0..20 {
             marks.extend(logs.read_mark(LOG).await.map(|mark| mark.state));
         }
         marks
-    });
+    })
+}
+
+#[test]
+fn a_later_folders_checkpoint_is_never_read_as_committed() {
+    let marks = marks_beside_later_folders(Feature::WaryKeepers.format());
     assert!(!marks.is_empty() && marks.iter().all(|state| state == "wednesday"), "{marks:?}");
+}
+
+/// Bug 3890. The two keepers that are left might be of 0.3.0, and have run on through the others' restore.
+#[test]
+fn two_keepers_give_no_checkpoint_while_the_format_admits_older_ones() {
+    let marks = marks_beside_later_folders(Feature::WaryKeepers.format() - 1);
+    assert!(marks.is_empty(), "{marks:?}");
 }
 
 /// On Tuesday the log followed n0. One of its homes has a pointer of that time, and one other node a seat.
