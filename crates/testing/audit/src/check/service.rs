@@ -245,6 +245,20 @@ fn is_still_good(index: &Index, first: &Attach, until: Micros) -> bool {
         && !index.attaches(first.target).iter().any(is_a_rival)
 }
 
+/// The kill of a node that gave up by itself is backdated, since it may have died unnoticed. That excuses what came
+/// before, but doesn't show that the node was gone by then.
+fn exit_seen_at(index: &Index, fault: &Fault) -> Option<Micros> {
+    let ([node], FaultKind::Kill) = (fault.nodes.as_slice(), fault.kind) else { return None };
+    index.events.iter().find_map(|event| match event {
+        Event::Incident(it)
+            if it.kind == IncidentKind::GaveUp && it.detail.split(' ').next() == Some(node.as_str()) =>
+        {
+            (fault.span.start..=fault.span.end).contains(&it.at).then_some(it.at)
+        }
+        _ => None,
+    })
+}
+
 fn check_attach(index: &Index, attach: &Attach, report: &mut Report) {
     let Attach { target, node, span, admission, .. } = attach;
     let describe = |why: &str| {
@@ -285,10 +299,14 @@ fn check_attach(index: &Index, attach: &Attach, report: &mut Report) {
     for (fault, _) in &index.faults {
         let silenced = matches!(fault.kind, FaultKind::Kill | FaultKind::Pause | FaultKind::Isolate)
             && fault.nodes == [owner.attach.node.as_str()];
-        let clock_start = if granted { fault.span.start.max(span.start) } else { fault.span.start };
-        let overdue = span.end > clock_start + LONGEST_TAKEOVER && span.end < fault.span.end;
+        if !silenced || span.end >= fault.span.end || span.end <= fault.span.start {
+            continue;
+        }
+        let surely_since = exit_seen_at(index, fault).unwrap_or(fault.span.start);
+        let clock_start = if granted { surely_since.max(span.start) } else { surely_since };
+        let overdue = span.end > clock_start + LONGEST_TAKEOVER;
         let since_fault = Span { start: fault.span.start, end: span.end };
-        if silenced && overdue && index.calm_but_for(since_fault, |other| std::ptr::eq(other, *fault)) {
+        if overdue && index.calm_but_for(since_fault, |other| std::ptr::eq(other, *fault)) {
             let why =
                 format!("the only fault was its gateway's {:?} at {}", fault.kind, seconds(fault.span.start));
             report.breach(Rule::Takeover, || describe(&why));

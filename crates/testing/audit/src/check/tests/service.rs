@@ -57,6 +57,17 @@ fn a_gateway_among_few_hosts_is_sound_only_while_three_are() {
 }
 
 #[test]
+fn a_gateway_that_gave_up_is_silent_only_from_when_that_was_seen() {
+    let (mut story, _) = attached();
+    story.know_faults().fault(FaultKind::Kill, "n0", span(10, 30));
+    attempt(&story, span(18, 18), refused()).breaks(Rule::Takeover);
+    let detail = "n0 exited with 1".into();
+    story.events.push(Event::Incident(Incident { kind: IncidentKind::GaveUp, at: 20 * SECOND, detail }));
+    attempt(&story, span(18, 18), refused()).passes();
+    attempt(&story, span(28, 28), refused()).breaks(Rule::Takeover);
+}
+
+#[test]
 fn a_silent_gateway_is_replaced_in_time() {
     let (mut story, _) = attached();
     story.know_faults().fault(FaultKind::Pause, "n0", span(10, 30));
