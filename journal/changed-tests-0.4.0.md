@@ -275,5 +275,7 @@ A model that wrote none of these changes read each change to an existing test or
 
 | Test | Change |
 |---|---|
-| `undone::a_later_folders_checkpoint_is_never_read_as_committed`, in the log's crate | It failed, since no read gave a mark. It ran in the oldest format, where that fix refuses a mark that only two keepers of five can vouch for: those may be survivors of 0.3.0. It now has the same faults and assertion in format 12, and a second test requires the refusal in format 11. So until `cluster upgrade`, holders' audits of a disk wait while three of its keepers are dead or in doubt. |
+| `undone::a_later_folders_checkpoint_is_never_read_as_committed`, in the log's crate | It failed, since no read gave a mark. It ran in the oldest format, where that fix refuses a mark that only two keepers of five can vouch for: those may be survivors of 0.3.0. It now has the same faults and assertion in format 12, and a second test requires the refusal in format 11. So until `cluster upgrade`, holders' audits of a disk wait while three of its keepers are dead or in doubt, and so do freeing and its usage figures. Its repair can be slower, which wasn't measured. |
 | The audit's rule on takeovers | A trial of `rot` failed it, for a refusal at 8 s though the gateway was "killed at 0.13 s". That gateway's log shows it serving until 9.5 s. It then failed to start on a rotten file, and the audit backdates a node's own exit by 10 s. So the refusal was right. The 5 s now run from when such an exit was seen. Kills, pauses and cuts that the audit makes are judged as before. |
+
+Two models that wrote neither change read one each, and ran nothing. Each found the old test wrong, and the new one as strict. The test for bug 1727 that is named above went with its fix.

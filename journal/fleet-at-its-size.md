@@ -131,3 +131,22 @@ Before the next large run, bugs 3700 to 3703 should be repeated in the simulator
 
 **The questions.** The large run left three. Does repair keep up under load while a tenth of the hosts are slow, now that bugs 3700 to 3702 have been worked on? What does each fault add to the p99 of a fleet that has no other trouble? And does the audit pass when it runs to its end?
 None needs the fleet's whole rate, but each needs more nodes than 8 cores hold. So one VM of 32 cores runs them, with 60 hosts of one node.
+
+**The whole day** is in [the manual](../docs/scale.md#sixty-hosts-through-each-fault), for `70c8f061`. It is the first in which the audit reached a verdict, and it passed. The audit's longest stall was 31.6 s. Two of its gateways were themselves paused for 30 s, which probably explains that, but we didn't look.
+
+**Slow hosts.** Six hosts at a time, changing each minute, were stopped for 0.2 to 3 s and then ran for 0.3 s. A host was destroyed at 50 s, and the load and the slowness ended at 160 s. One run of each build:
+
+| | Before the fixes of 3700 to 3703 | With them |
+|---|--:|--:|
+| Durable p99 of the 41 hosts that were never slow: before the loss; after it, ms | 7.8; 9.3 | 6.9; 9.3 |
+| Their longest wait, ms | 137 | 502 |
+| Running nodes marked down | 2 | 1 |
+| Copies that held only recent writes, at about 90 s | 34 | 390 |
+| `member remove` took, s | 4.6 | 29 |
+| Health was `ok` at, s | 163 | 165 |
+
+**So this shows no gain, and by three rows the new build did worse.** The old build didn't fall behind here, so the run failed to repeat bug 3700: it had about seven epochs in 160 s, where the fleet had one every 3.6 s. Those fixes rest on the simulator alone, and one of them brought [bug 4160](bugs/4160-probation-puts-a-well-host-out.md).
+Whether 600 nodes now carry the peak is unknown. That run wasn't repeated.
+
+**Mistakes.** The first VM ran the audit, the seeds and an outside test together, while its hypervisor withheld up to 60% of its CPU. That gave [bug 4180](bugs/4180-repair-crawls-when-every-host-is-starved.md) and little else, and we replaced it.
+In ending our audit there we took five minutes to list its processes, and then killed by that list. The outside test's processes died at that moment, probably because their ids had been reused.

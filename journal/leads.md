@@ -126,3 +126,4 @@ None of these was run.
 - A device's freeze probably does nothing on the newest kernels, which refuse a large `nr_requests` before they freeze. The service can't tell, since its child ends in the same way when no request is open. There a write to `io_timeout` seems to freeze instead.
 - `DiskState::resume` ends an attachment that would withhold a committed write, but goes by the last session's commits and not by `saved_serial`. So a write that a restore undid, and that is then refused for lack of room as it is saved again, may be given up with no fence.
 - Each time that CSI misses a volume by its name, it lists every disk. That includes each repeat of a delete.
+- The audit backdates a node's own exit by 10 s, which excuses whatever happened in them.

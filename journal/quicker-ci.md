@@ -145,3 +145,31 @@ One run of 3c280539 passed in **1,545 s and 46,392 core-seconds, with its depend
 | `devices`, `fuzz` and `lint` | 170 | 687 |
 
 Two earlier runs, beside builds at loads of 200 to 380, were stopped. In the first, two tests with a cluster inside a guest timed out. In the second, [the audit's repairs fell behind](bugs/3700-repair-falls-behind-among-slow-hosts.md).
+
+## On 8 cores
+
+CI went from 32 cores to 8, with the same 90 minutes. The 47,000 core-seconds above would take 98.
+
+| Option | |
+|---|---|
+| **A tenth of each kind of seed in CI, and all in `scripts/test large`** | Chosen. It saves 20,000 core-seconds. But a change that breaks one of the other seeds now passes CI, so a release must pass `large` too |
+| Moving out the audit, the guests or the scripts | Only thought about. They fit, and each catches what nothing else does |
+| More timed tests at once | Not tried. They use half a core each, so it would shorten the longest lane, at a risk to their limits |
+
+One run of `8ce18505`, with its dependencies mostly built, took **3,473 s and 24,221 core-seconds.** A fresh clone's first build took 183 s longer, and it has the release's and the fuzzers' dependencies to build too.
+
+| Stage | Began, s | Took, s | CPU, s |
+|---|--:|--:|--:|
+| The tests' build | 0 | 392 | 2,479 |
+| `simulator`: its build, and a tenth of the seeds | 0 | 2,056 | 2,213 |
+| `devices` | 392 | 69 | 159 |
+| `scripted` | 394 | 2,099 | 6,293 |
+| `workspace`: 1,756 tests, four at once | 461 | 2,174 | 4,577 |
+| `audit`: 45 trials, three at once | 2,635 | 668 | 3,259 |
+| `fuzz`, with a second build | 3,303 | 170 | 1,101 |
+
+**That run failed,** on two lints, three tests and one trial. The tests were [one that bug 3890's fix outdated](changed-tests-0.4.0.md#after-the-fix-of-bug-3890), and two of the formats, which caught [a changed layout](bugs/1727-stale-guest-is-served.md). The trial was the audit's own mistake. Each change had been tried only with the tests nearest to it.
+After the mends we ran again only the lints, the fuzzers, the crates' own tests and some of the clusters', so **no whole run has passed on 8 cores.** All 6,816 seeds passed at `70c8f061` on 32 cores, by `kelpie-sim --sweep`, and the simulator's code hasn't changed since.
+
+An earlier run, beside seven builds, was stopped. Three of its tests with guests failed at loads of 70 to 200, and passed in the later one.
+**Wrong guess: that `nice` would protect it.** With `sched_autogroup_enabled`, each session gets an equal share, whatever its priority. So the idle stages yield only to work in their own session. A cgroup with a high weight did protect it.

@@ -22,7 +22,7 @@ Screening is new since 0.3.0, and comes before all routine batches, so it made t
 ## Fix
 
 A target that is late gets a pass of its own. Screening is a pass of its own too, no epoch ends either, and each epoch's pass begins elsewhere. [The journal](../slow-hosts-in-repair.md) has what each gains, and what was left.
-It was shown and fixed in the simulator, with 16 nodes. The run of 600 hasn't been repeated. The starved audit still fails, and is now [bug 4180](4180-repair-crawls-when-every-host-is-starved.md).
+It was shown and fixed in the simulator, with 16 nodes. The run of 600 hasn't been repeated, and [one of 60 real nodes](../fleet-at-its-size.md#sixty-hosts-on-one-machine) showed neither the bug nor a gain. The starved audit still fails, and is now [bug 4180](4180-repair-crawls-when-every-host-is-starved.md).
 
 ## Tests
 
