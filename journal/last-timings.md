@@ -60,3 +60,16 @@ Takeovers, boots, snapshots and listings are of `775364b8`, in single runs. The 
 The first writes were timed with `qemu-img bench -w -d 1 -c 512 -s 4k -S 4M`, and the trim with `qemu-io`. A snapshot adds nothing that shows to a first write.
 
 **The two worst are import and export,** at 3.3 and 2.1 times `qemu-img`'s time on the same cluster. An import reads its file twice and is copied once more, which may be all of that. Neither was profiled or changed. Mirrors weren't timed, and nor was anything through the drivers.
+
+## Storms, before and after the last fixes
+
+`six-hosts-storms --scale 0.5` with seed 51, in turn on a quiet VM of 32 cores, which waited 2 to 5 s for its host in each run. No run was void.
+
+| | `f037016f` | `70c8f061` |
+|---|--:|--:|
+| Durable p99 before the freeze, ms | 106, 108, 242 | 184, 121, 673 |
+| … after it | 4,260, 2,988, 3,801 | 4,809, 2,304, 6,279 |
+| Longest wait, s | 20.4, 18.4, 19.5 | 18.9, 15.9, 21.0 |
+| Three copies, s | 30, 30, 30 | 30, 28, 30 |
+
+**Waits near the limit of 25 s aren't new, and don't take a starved VM.** The newer build had the best run and the worst after the freeze, and was slower before it in all three pairs. So a regression is neither shown nor ruled out.
