@@ -75,3 +75,7 @@ All of these are corrected.
 - A node with two or more `drive`s, and a drive that hangs.
 - udev and systemd's handling of `fstab`. The rig ran `mount -a` before systemd, so `nofail` and `x-systemd.before` did nothing. With no udev there was no group `kvm`, so `adduser vm-web1 kvm` failed.
 - The guests also checked their reads while they ran, but their reports weren't read for the runs that a power cut ended.
+
+## From a fresh clone
+
+At `c189f297`, on 8 busy cores, the README's quick start worked as printed, but for `scripts/demo-vm`, which wasn't run. So did `packaging/build-deb`, and `cargo install --locked --git`, which shared the quick start's build directory. That package wasn't installed.

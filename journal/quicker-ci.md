@@ -169,7 +169,7 @@ One run of `8ce18505`, with its dependencies mostly built, took **3,473 s and 24
 | `fuzz`, with a second build | 3,303 | 170 | 1,101 |
 
 **That run failed,** on two lints, three tests and one trial. The tests were [one that bug 3890's fix outdated](changed-tests-0.4.0.md#after-the-fix-of-bug-3890), and two of the formats, which caught [a changed layout](bugs/1727-stale-guest-is-served.md). The trial was the audit's own mistake. Each change had been tried only with the tests nearest to it.
-After the mends we ran again only the lints, the fuzzers, the crates' own tests and some of the clusters', so **no whole run has passed on 8 cores.** All 6,816 seeds passed at `70c8f061` on 32 cores, by `kelpie-sim --sweep`, and the simulator's code hasn't changed since.
+After the mends we ran again only the lints, the fuzzers, three trials, and 1,445 of the workspace's 1,756 tests. Those passed, but **no whole run has passed on 8 cores.** All 6,816 seeds passed at `70c8f061` on 32 cores, by `kelpie-sim --sweep`, and the simulator's code hasn't changed since.
 
 An earlier run, beside seven builds, was stopped. Three of its tests with guests failed at loads of 70 to 200, and passed in the later one.
 **Wrong guess: that `nice` would protect it.** With `sched_autogroup_enabled`, each session gets an equal share, whatever its priority. So the idle stages yield only to work in their own session. A cgroup with a high weight did protect it.
