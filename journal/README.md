@@ -22,6 +22,7 @@ Each has the problem, the options and their figures, what was chosen, and what w
 | [capped-drive](capped-drive.md) | a budget for hedges of long reads, and what else was tried for a drive at its limit |
 | [shared-trouble](shared-trouble.md) | forgetting an outage of all hosts, without a storm of hedges under overload |
 | [hedging-and-delay](hedging-and-delay.md) | how many keepers to ask, and when to write back |
+| [first-good-copy](first-good-copy.md) | how a read searches without waiting for a silent host |
 | [stopped-logs](stopped-logs.md) | a log that can't be replayed stops one disk |
 
 | Objects and snapshots | |

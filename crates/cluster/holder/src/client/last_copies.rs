@@ -20,7 +20,6 @@ use serde::{Deserialize, Serialize};
 use super::Objects;
 use super::check::HOMES_AT_ONCE;
 use super::inspect::{CALLS_AT_ONCE, Versions};
-use super::reader::Sources;
 use crate::damage::{joint_coverage, joint_damage};
 use crate::messages::{INSPECTIONS_PER_MESSAGE, Inspect, ListSlot, Reading, Wanted};
 
@@ -136,7 +135,7 @@ impl Objects {
             // One at a time, since a hedge would only double the work of drives that are busy.
             for &home in homes.iter().cycle().skip(nth).take(homes.len()) {
                 let wanted = Wanted { object, version: pin.version, blocks: blocks.clone() };
-                if self.reader.read(wanted, Sources::InOrder([home].into_iter().collect())).await.is_ok() {
+                if self.read_in_order(wanted, [home].into_iter().collect()).await.is_ok() {
                     return true;
                 }
             }

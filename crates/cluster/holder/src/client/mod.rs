@@ -8,10 +8,13 @@ mod loss;
 mod ranking;
 mod read;
 mod reader;
+mod search;
 mod stage;
 mod staged;
 mod together;
+mod turns;
 mod unchanged;
+mod whereabouts;
 mod write_back;
 
 use std::cell::Cell;
@@ -31,6 +34,8 @@ pub use loss::{Loss, Needed, Remains, Unsure};
 pub use read::ReadError;
 use reader::Reader;
 pub use staged::{Staging, Stagings, Summed};
+use tokio::sync::Semaphore;
+use whereabouts::Whereabouts;
 pub use write_back::{StoreError, Terms, Urgency};
 
 use crate::STAGING_NODES;
@@ -39,11 +44,15 @@ use crate::messages::{Free, Garbage};
 /// What an entry of a `Free` costs its holder besides its bytes: a block map to load and perhaps rewrite.
 const FREE_OVERHEAD: usize = 2 << 10;
 const NODES_AT_ONCE: usize = 32;
+/// How many of a thread's reads may be asking every member at once.
+const WIDE_SEARCHES_MAX: usize = 4;
 
 #[derive(Clone)]
 pub struct Objects {
     peers: Peers,
     reader: Rc<Reader>,
+    wide_searches: Rc<Semaphore>,
+    whereabouts: Rc<Whereabouts>,
     hedged_stagings: Rc<Cell<u64>>,
     outbox: Rc<Batcher<stage::StagedCopy>>,
     gathered: Rc<Batcher<together::Part>>,
@@ -53,6 +62,8 @@ impl Objects {
     pub fn new(peers: Peers) -> Self {
         Self {
             reader: Reader::new(peers.clone()),
+            wide_searches: Rc::new(Semaphore::new(WIDE_SEARCHES_MAX)),
+            whereabouts: Rc::default(),
             hedged_stagings: Rc::default(),
             outbox: Batcher::start(
                 peers.rt(),

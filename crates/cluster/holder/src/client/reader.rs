@@ -7,7 +7,7 @@ use std::cell::{Cell, RefCell};
 use std::future::poll_fn;
 use std::pin::pin;
 use std::rc::{Rc, Weak};
-use std::task::{Poll, Waker};
+use std::task::{Context, Poll, Waker};
 use std::time::Duration;
 
 use futures::FutureExt;
@@ -51,18 +51,24 @@ pub(super) enum Sources {
     InOrder(Nodes),
 }
 
+/// A read, as its caller has it. Nothing more is done for one that is dropped.
+pub(super) struct Reading(Rc<Request>);
+
 /// One read. Only its caller owns it, so nothing more is done for a read that has ended or been given up.
 struct Request {
     reader: Rc<Reader>,
     wanted: Wanted,
     blocks: usize,
     untried: RefCell<Sources>,
-    /// How many calls have it and are unanswered.
-    calls: Cell<u8>,
+    /// The nodes that have it, and have yet to answer.
+    awaited: RefCell<Nodes>,
     /// Its part of the reader's.
     hedged_blocks: Cell<usize>,
     /// It has been refused already, and goes on to the next node whatever each says.
-    is_search: bool,
+    is_search: Cell<bool>,
+    has_been_refused: Cell<bool>,
+    /// Some node has refused it, and there is nobody left to ask while the others take their time.
+    is_stalled: Cell<bool>,
     is_settled: Cell<bool>,
     outcome: Cell<Option<Outcome>>,
     caller: Cell<Option<Waker>>,
@@ -90,7 +96,7 @@ impl Reader {
     }
 
     /// Asks the sources in turn, without giving up on those asked before.
-    pub fn read(self: &Rc<Self>, wanted: Wanted, sources: Sources) -> impl Future<Output = Outcome> + use<> {
+    pub fn read(self: &Rc<Self>, wanted: Wanted, sources: Sources) -> Reading {
         self.under_way.update(|count| count + 1);
         self.blocks_under_way.update(|count| count + wanted.blocks.len());
         if wanted.blocks.len() > SHORT_READ_BLOCKS {
@@ -100,9 +106,11 @@ impl Reader {
             reader: self.clone(),
             blocks: wanted.blocks.len(),
             wanted,
-            is_search: matches!(sources, Sources::InOrder(_)),
+            is_search: Cell::new(matches!(sources, Sources::InOrder(_))),
+            has_been_refused: Cell::new(false),
+            is_stalled: Cell::new(false),
             untried: RefCell::new(sources),
-            calls: Cell::new(0),
+            awaited: RefCell::default(),
             hedged_blocks: Cell::new(0),
             is_settled: Cell::new(false),
             outcome: Cell::new(None),
@@ -112,13 +120,7 @@ impl Reader {
             1 => self.dispatch(vec![Rc::downgrade(&request)]),
             _ => self.enqueue(&request),
         }
-        poll_fn(move |context| match request.outcome.take() {
-            Some(outcome) => Poll::Ready(outcome),
-            None => {
-                request.caller.set(Some(context.waker().clone()));
-                Poll::Pending
-            }
-        })
+        Reading(request)
     }
 
     /// The queue is sent by a new task, which runs after those that are ready now have added their reads.
@@ -141,7 +143,8 @@ impl Reader {
                     batches.iter().any(|batch| batch.takes(node, &request))
                 }),
             };
-            let queueing = ranking.queueing(&untried, request.blocks);
+            let (queueing, has_nobody_left) =
+                (ranking.queueing(&untried, request.blocks), untried.is_empty());
             while !untried.is_empty() {
                 let node = untried.remove(0);
                 Batch::add(&mut batches, node, &request, queueing);
@@ -154,8 +157,10 @@ impl Reader {
                 }
             }
             request.untried.replace(Sources::InOrder(untried));
-            if request.calls.get() == 0 {
+            if request.awaited.borrow().is_empty() {
                 request.settle(Err(ReadError::Unavailable));
+            } else if has_nobody_left {
+                request.stall();
             }
         }
         for batch in batches {
@@ -201,7 +206,7 @@ impl Reader {
             this.peers.note_read(node, blocks, rt.now() - began, is_overtaken());
             let mut answers = reply.into_iter().flatten();
             for request in &requests {
-                this.take_answer(request, answers.next()).await;
+                this.take_answer(request, node, answers.next()).await;
             }
         });
     }
@@ -235,20 +240,24 @@ impl Reader {
             }
             self.hedged_reads.update(|count| count + 1);
             self.enqueue(request);
+        } else {
+            request.stall();
         }
         true
     }
 
-    async fn take_answer(self: &Rc<Self>, request: &Weak<Request>, answer: Option<Answer>) {
-        let Some(request) = request.upgrade().filter(|request| !request.is_settled.get()) else { return };
+    async fn take_answer(self: &Rc<Self>, request: &Weak<Request>, node: NodeId, answer: Option<Answer>) {
+        let Some(request) = request.upgrade() else { return };
+        request.has_been_refused.update(|was| was || matches!(answer, Some(Err(_))));
         match answer {
+            _ if request.is_settled.get() => {}
             Some(Ok(data)) if request.is_answered_by(&data).await => request.settle(Ok(data)),
-            Some(Err(kelpie_store::ReadError::Gone)) if !request.is_search => {
+            Some(Err(kelpie_store::ReadError::Gone)) if !request.is_search.get() => {
                 request.settle(Err(ReadError::Gone))
             }
             _ => self.enqueue(&request),
         }
-        request.calls.update(|count| count - 1);
+        request.awaited.borrow_mut().retain(|other| *other != node);
     }
 }
 
@@ -260,6 +269,69 @@ fn waiting(requests: &[Weak<Request>]) -> impl Iterator<Item = Rc<Request>> {
 fn checks(object: ObjectId, indices: &BlockMask, data: &BlockRuns) -> impl Iterator<Item = bool> {
     let check = move |(index, (bytes, checksum))| BlockData::checksum_of(object, index, bytes) == checksum;
     indices.iter().zip(data.iter()).map(check)
+}
+
+impl Reading {
+    /// Waits for every source.
+    pub async fn outcome(self) -> Outcome {
+        poll_fn(|context| self.poll_outcome(context)).await
+    }
+
+    /// The same, but gives nothing if the read stalls first. It then goes on.
+    pub fn outcome_or_stall(&self) -> impl Future<Output = Option<Outcome>> {
+        poll_fn(|context| match self.poll_outcome(context) {
+            Poll::Pending if self.0.is_stalled.get() => Poll::Ready(None),
+            outcome => outcome.map(Some),
+        })
+    }
+
+    /// Gives each outcome once. The task is also woken if the read stalls.
+    pub fn poll_outcome(&self, context: &mut Context) -> Poll<Outcome> {
+        let outcome = self.0.outcome.take();
+        if !matches!(outcome, Some(Ok(_))) {
+            self.0.caller.set(Some(context.waker().clone()));
+        }
+        outcome.map_or(Poll::Pending, Poll::Ready)
+    }
+
+    pub fn wanted(&self) -> &Wanted {
+        &self.0.wanted
+    }
+
+    pub fn has_ended(&self) -> bool {
+        self.0.is_settled.get()
+    }
+
+    /// Whether it has ended, or waits only for nodes that are late.
+    pub fn is_stuck(&self) -> bool {
+        self.has_ended() || self.0.is_stalled.get()
+    }
+
+    pub fn awaits(&self, node: NodeId) -> bool {
+        self.0.awaited.borrow().contains(&node)
+    }
+
+    /// Adds a source to a read that has been sent, and takes it up again if it had failed.
+    pub fn also_ask(&self, node: NodeId) {
+        let request = &self.0;
+        let Sources::InOrder(untried) = &mut *request.untried.borrow_mut() else {
+            unreachable!("a read's holders are ranked when it is first sent");
+        };
+        if self.awaits(node) {
+            return;
+        }
+        if let data @ Some(Ok(_)) = request.outcome.take() {
+            return request.outcome.set(data);
+        }
+        request.is_search.set(true);
+        if !untried.contains(&node) {
+            untried.push(node);
+        }
+        // Otherwise the answer that is awaited, or its lateness, brings on the next source.
+        if request.is_settled.take() | request.is_stalled.take() {
+            request.reader.enqueue(request);
+        }
+    }
 }
 
 impl Request {
@@ -301,12 +373,24 @@ impl Request {
         true
     }
 
-    /// The first outcome stands.
+    /// The first outcome stands, unless the caller names another source.
     fn settle(&self, outcome: Outcome) {
         if !self.is_settled.replace(true) {
             self.outcome.set(Some(outcome));
-            self.caller.take().into_iter().for_each(Waker::wake);
+            self.wake_caller();
         }
+    }
+
+    /// Holders that are all merely slow have the data, and a search would only add to their load.
+    fn stall(&self) {
+        if self.has_been_refused.get() || self.is_search.get() {
+            self.is_stalled.set(true);
+            self.wake_caller();
+        }
+    }
+
+    fn wake_caller(&self) {
+        self.caller.take().into_iter().for_each(Waker::wake);
     }
 }
 
@@ -342,6 +426,7 @@ impl Batch {
         batch.queueing = batch.queueing.min(queueing);
         batch.requests.push(Rc::downgrade(request));
         batch.message.push(request.wanted.clone());
-        request.calls.update(|count| count + 1);
+        request.awaited.borrow_mut().push(node);
+        request.is_stalled.set(false);
     }
 }

@@ -85,6 +85,7 @@ mod rotting_folders;
 mod sabotage;
 mod salvage;
 mod scrubbing;
+mod searches;
 mod seeds;
 mod sessions;
 mod shards;
