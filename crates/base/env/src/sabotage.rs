@@ -12,6 +12,8 @@ pub enum Rule {
     CommitOnTwo,
     /// A keeper answers before its fsync.
     SkipLogSync,
+    /// A keeper takes whatever passes its checksums, whichever lap's stamps it has, as one of 0.4.0 does.
+    IgnoreStamps,
     /// A holder answers write-back and staged writes before any of their fsyncs.
     SkipStoreSync,
     /// A store leaves out just this one.

@@ -76,8 +76,8 @@ fn sweep(index: &mut Index) -> Vec<Place> {
 }
 
 /// A damaged part moves on as a mere marker: bad bytes would make its new frame look torn.
-fn checked((mut place, bytes): (Place, Bytes)) -> (Place, Bytes) {
-    if place.part.is_intact(&bytes) {
+fn checked((mut place, bytes): (Place, Option<Bytes>)) -> (Place, Bytes) {
+    if let Some(bytes) = bytes {
         return (place, bytes);
     }
     if place.part.checksum.take().is_some() {

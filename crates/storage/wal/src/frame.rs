@@ -18,7 +18,7 @@ use kelpie_types::{LogId, Position, codec, crc32c};
 use serde::{Deserialize, Serialize};
 
 use crate::Key;
-use crate::layout::{Layout, fill_pages};
+use crate::layout::{Lap, Layout, Payload, fill_pages};
 
 /// Bodies are cut into parts, so that any body fits in small segments and can be moved bit by bit.
 pub const PART_SIZE_MAX: usize = 64 << 10;
@@ -53,8 +53,14 @@ pub struct Part {
 }
 
 impl Part {
-    pub fn is_intact(&self, bytes: &[u8]) -> bool {
+    /// That alone doesn't make the bytes its own.
+    pub fn passes_checksum(&self, bytes: &[u8]) -> bool {
         self.checksum == Some(crc32c(bytes))
+    }
+
+    /// Its bytes, if they are whole at `offset`.
+    pub fn bytes_in<'a>(&self, payload: &'a Payload, offset: u64) -> Option<&'a [u8]> {
+        payload.get(offset..offset + u64::from(self.length)).filter(|bytes| self.passes_checksum(bytes))
     }
 
     pub fn head_length(&self) -> u64 {
@@ -116,13 +122,6 @@ pub struct Frame {
     pub records: Vec<Record>,
 }
 
-/// What it takes to write or find a segment's frames.
-#[derive(Clone, Copy)]
-pub struct Lap {
-    pub salt: u64,
-    pub layout: Layout,
-}
-
 impl Frame {
     /// Lays a frame out at `offset`, and gives what to write there. `lay_out` is its [file's](kelpie_env::File::lay_out).
     pub fn encode(
@@ -153,20 +152,19 @@ impl Frame {
     }
 
     /// The first frame at or after `from` that has a readable header and table at either end.
-    pub fn find(payload: &[u8], Lap { salt, layout }: Lap, from: u64) -> Option<Self> {
-        let in_payload = |offset: u64| layout.capacity(offset) as usize;
+    pub fn find(payload: &Payload, Lap { salt, layout }: Lap, from: u64) -> Option<Self> {
         let by_front = |start: u64| {
-            let table_offset = in_payload(start) + HEADER_SIZE;
-            let header = Header::decode(payload.get(in_payload(start)..table_offset)?, salt)?;
+            let table_offset = layout.capacity(start) + HEADER_SIZE as u64;
+            let header = Header::decode(payload.get(layout.capacity(start)..table_offset)?, salt)?;
             Self::decode(payload, layout, start, table_offset, &header)
         };
         let by_back = |end: u64| {
-            let table_end = in_payload(end) - HEADER_SIZE;
-            let header = Header::decode(payload.get(table_end..in_payload(end))?, salt)?;
+            let table_end = layout.capacity(end) - HEADER_SIZE as u64;
+            let header = Header::decode(payload.get(table_end..layout.capacity(end))?, salt)?;
             let start = end.checked_sub(header.length as u64).filter(|&start| start >= from)?;
-            Self::decode(payload, layout, start, table_end.checked_sub(header.table_length)?, &header)
+            Self::decode(payload, layout, start, table_end.checked_sub(header.table_length as u64)?, &header)
         };
-        (from..layout.pages(0..payload.len() as u64).end)
+        (from..layout.pages(0..payload.end()).end)
             .step_by(ALIGNMENT)
             .find_map(|page| by_front(page).or_else(|| by_back(page + ALIGNMENT as u64)))
     }
@@ -179,16 +177,16 @@ impl Frame {
     }
 
     fn decode(
-        payload: &[u8],
+        payload: &Payload,
         layout: Layout,
         start: u64,
-        table_offset: usize,
+        table_offset: u64,
         header: &Header,
     ) -> Option<Self> {
-        let table = payload.get(table_offset..table_offset + header.table_length)?;
+        let table = payload.get(table_offset..table_offset + header.table_length as u64)?;
         let extent = start..start + header.length as u64;
         let payload_end = layout.capacity(extent.end);
-        if crc32c(table) != header.table_checksum || payload_end > payload.len() as u64 {
+        if crc32c(table) != header.table_checksum || payload_end > payload.end() {
             return None;
         }
         let frame = Self {
@@ -202,16 +200,16 @@ impl Frame {
         (is_possible && bodies_end <= payload_end).then_some(frame)
     }
 
-    /// Marks the parts that fail their checksums, and says whether all passed.
-    pub fn verify(&mut self, payload: &[u8]) -> bool {
-        let (mut bodies, mut all_passed) = (&payload[self.bodies_offset as usize..], true);
+    /// Marks the parts that aren't whole, and says whether all are.
+    pub fn verify(&mut self, payload: &Payload) -> bool {
+        let (mut offset, mut all_passed) = (self.bodies_offset, true);
         for record in &mut self.records {
             let Record::Part(part) = record else { continue };
-            if part.checksum.is_some() && !part.is_intact(&bodies[..part.length as usize]) {
+            if part.checksum.is_some() && part.bytes_in(payload, offset).is_none() {
                 part.checksum = None;
                 all_passed = false;
             }
-            bodies.advance(part.length as usize);
+            offset += u64::from(part.length);
         }
         all_passed
     }
@@ -293,7 +291,8 @@ mod tests {
         for layout in LAYOUTS {
             let (lap, mut segment) = (Lap { salt: 77, layout }, vec![0; ALIGNMENT]);
             segment.extend(pages(lap, 5, 4096, Record::Remove(LogId(3), Position(1)..=Position(2))));
-            let find = |segment: &[u8], lap| Frame::find(&layout.payload(segment.to_vec().into()), lap, 0);
+            let find =
+                |segment: &[u8], lap| Frame::find(&Payload::of(&segment.to_vec().into(), 0, lap), lap, 0);
             assert!(find(&segment, Lap { salt: 78, layout }).is_none());
             for at in 0..segment.len() {
                 segment[at] ^= 0x55;
@@ -313,7 +312,7 @@ mod tests {
         };
         let is_found = |serial, record| {
             let lap = Lap { salt: 77, layout: LAYOUTS[1] };
-            Frame::find(&lap.layout.payload(pages(lap, serial, 0, record)), lap, 0).is_some()
+            Frame::find(&Payload::of(&pages(lap, serial, 0, record), 0, lap), lap, 0).is_some()
         };
         assert!(is_found(5, remove(1, 1)) && is_found(5, part(1, 1)));
         assert!(!is_found(u64::MAX, remove(1, 1)) && !is_found(5, remove(2, 1)));

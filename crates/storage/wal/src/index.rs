@@ -13,8 +13,8 @@ use kelpie_types::Set;
 
 use crate::Key;
 use crate::blank::Blank;
-use crate::frame::{Frame, Lap, Part, PartId, Record};
-use crate::layout::Layout;
+use crate::frame::{Frame, Part, PartId, Record};
+use crate::layout::{Lap, Layout, Payload};
 use crate::manifest::Listing;
 
 pub struct Segment {
@@ -83,9 +83,9 @@ impl Place {
         self.offset..self.offset + u64::from(self.part.length)
     }
 
-    /// Its bytes, among those of a payload that begins at `start`.
-    pub fn within(&self, start: u64) -> Range<usize> {
-        (self.offset - start) as usize..(self.extent().end - start) as usize
+    /// Its bytes, if they are whole.
+    pub fn bytes_in(&self, payload: &Payload) -> Option<Bytes> {
+        self.part.bytes_in(payload, self.offset).map(|bytes| payload.share(bytes))
     }
 
     /// How far `next` begins after this ends, if it does so in the same segment.

@@ -92,7 +92,7 @@ pub enum OpenError {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum ReadError {
     /// What the drive holds is wrong, and will stay so.
-    #[error("the entry's body fails its checksum")]
+    #[error("the entry's body is damaged")]
     Damaged,
     /// It may be all there. If the same entry keeps failing for [`READ_PATIENCE`](kelpie_env::READ_PATIENCE),
     /// the node halts, so that others stop counting on it.

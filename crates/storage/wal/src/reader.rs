@@ -9,6 +9,7 @@ use kelpie_env::{ALIGNMENT, FileError, Instant, READ_PATIENCE};
 use kelpie_types::{LogId, Position};
 
 use crate::index::Place;
+use crate::layout::Payload;
 use crate::state::Shared;
 use crate::{Key, ReadError};
 
@@ -76,9 +77,7 @@ pub async fn read_all(
 /// Whatever is amiss is left to [`read`], which tells damage from a passing fault.
 async fn read_run(shared: &Shared, run: &[(Key, Option<Place>)]) -> Vec<Result<Option<Bytes>, ReadError>> {
     let places: Vec<Place> = run.iter().filter_map(|(_, place)| place.clone()).collect();
-    let fetched = fetch(shared, &places).await.ok().flatten().unwrap_or_default();
-    let mut fetched =
-        places.iter().zip(fetched).map(|(place, bytes)| place.part.is_intact(&bytes).then_some(bytes));
+    let mut fetched = fetch(shared, &places).await.ok().flatten().unwrap_or_default().into_iter();
     let mut bodies = Vec::with_capacity(run.len());
     for &(key, _) in run {
         bodies.push(match fetched.next().flatten() {
@@ -104,9 +103,7 @@ pub async fn read_once(shared: &Shared, key: Key) -> Result<Option<Bytes>, ReadE
             }
         };
         let Some(parts) = fetch(shared, &places).await.map_err(|_| ReadError::Unreadable)? else { continue };
-        if !places.iter().zip(&parts).all(|(place, bytes)| place.part.is_intact(bytes)) {
-            return Err(ReadError::Damaged);
-        }
+        let parts: Vec<Bytes> = parts.into_iter().collect::<Option<_>>().ok_or(ReadError::Damaged)?;
         return Ok(Some(match &parts[..] {
             [only] => only.clone(),
             _ => parts.concat().into(),
@@ -114,16 +111,16 @@ pub async fn read_once(shared: &Shared, key: Key) -> Result<Option<Bytes>, ReadE
     }
 }
 
-/// What the drive really holds at each place, intact or not, or `None` if a segment retired meanwhile
-/// and may be overwritten. Places that are near each other share a read.
-pub async fn fetch(shared: &Shared, mut places: &[Place]) -> Result<Option<Vec<Bytes>>, FileError> {
+/// Each place's bytes, unless what the drive really holds there isn't whole. There is no list if a segment retired
+/// meanwhile and may be overwritten. Places that are near each other share a read.
+pub async fn fetch(shared: &Shared, mut places: &[Place]) -> Result<Option<Vec<Option<Bytes>>>, FileError> {
     let file_of = |place: &Place| {
-        shared.state.borrow().index.segment(place.segment).map(|it| (it.file.clone(), it.layout))
+        shared.state.borrow().index.segment(place.segment).map(|it| (it.file.clone(), it.lap()))
     };
     let mut parts = Vec::with_capacity(places.len());
     while let Some(first) = places.first() {
         if first.part.length == 0 {
-            parts.push(Bytes::new());
+            parts.push(first.part.passes_checksum(&[]).then(Bytes::new));
             places = &places[1..];
             continue;
         }
@@ -136,28 +133,34 @@ pub async fn fetch(shared: &Shared, mut places: &[Place]) -> Result<Option<Vec<B
         };
         let run;
         (run, places) = places.split_at(1 + places.windows(2).take_while(is_near).count());
-        let Some((file, layout)) = file_of(first) else { return Ok(None) };
-        let pages = layout.pages(first.offset..run[run.len() - 1].extent().end);
-        let (start, length) = (layout.capacity(pages.start), (pages.end - pages.start) as usize);
-        let unmarked = || run.iter().filter(|it| it.part.checksum.is_some());
-        let is_good = |payload: &Bytes| unmarked().all(|it| it.part.is_intact(&payload[it.within(start)]));
-        let result = match file.read(pages.start, length).await.map(|bytes| layout.payload(bytes)) {
-            Ok(payload) if is_good(&payload) => Ok(payload),
+        let Some((file, lap)) = file_of(first) else { return Ok(None) };
+        let pages = lap.layout.pages(first.offset..run[run.len() - 1].extent().end);
+        let length = (pages.end - pages.start) as usize;
+        // The parts, whether all are whole that may be, and whether it was all zeros if not.
+        let unpack = |bytes: &Bytes| {
+            let payload = Payload::of(bytes, pages.start, lap);
+            let found = Vec::from_iter(run.iter().map(|place| place.bytes_in(&payload)));
+            let is_good =
+                run.iter().zip(&found).all(|(it, bytes)| bytes.is_some() || it.part.checksum.is_none());
+            (found, is_good, !is_good && payload.is_all_zeros())
+        };
+        let result = match file.read(pages.start, length).await.map(|bytes| unpack(&bytes)) {
+            Ok(unpacked @ (_, true, _)) => Ok(unpacked),
             _ => {
-                let has_good_payload = |bytes: &Bytes| is_good(&layout.payload(bytes.clone()));
-                let read = shared.witness.read_surely(&*file, pages.start, length, has_good_payload).await;
-                read.map(|bytes| layout.payload(bytes))
+                let read =
+                    shared.witness.read_surely(&*file, pages.start, length, |bytes| unpack(bytes).1).await;
+                read.map(|bytes| unpack(&bytes))
             }
         };
         if file_of(first).is_none() {
             return Ok(None);
         }
-        let payload = result?;
+        let (found, _, is_erased) = result?;
         // A controller in trouble may repeat zeros for ever. If they are real, the next start will say so.
-        if payload.iter().all(|&byte| byte == 0) && !is_good(&payload) {
+        if is_erased {
             return Err(FileError::Failed("a record reads as zeros".into()));
         }
-        parts.extend(run.iter().map(|it| payload.slice(it.within(start))));
+        parts.extend(found);
     }
     Ok(Some(parts))
 }

@@ -11,6 +11,8 @@
 //! | a listed file missing or short  | damage                              | damage                  |
 //! | segments, but no manifest       | damage, and nothing is recovered    | the same                |
 //!
+//! A table or a body counts only if it passes its checksum, and every sector under it has its lap's stamp.
+//!
 //! A dropped frame may have been synced after all, unless one of its sectors is still [blank](crate::blank) or the run
 //! directory shows otherwise. So its logs are reported, which without a table is all of them. A page on a bad sector
 //! counts as zeros.
@@ -26,11 +28,11 @@ use kelpie_types::{Incarnation, LogId};
 
 use crate::bad_sectors::BAD_PAGES_MAX;
 use crate::blank::Blank;
-use crate::frame::{Frame, FrameId, Lap, Record};
+use crate::frame::{Frame, FrameId, Record};
 use crate::incarnation::Progress;
 use crate::index::{Index, Segment};
 use crate::janitor::{Janitor, write_zeros};
-use crate::layout::{Layout, SECTOR, has_stamp};
+use crate::layout::{Lap, Layout, Payload, SECTOR, has_stamp};
 use crate::manifest::{Listing, Loaded, Manifest, ManifestFiles, SEGMENT_PREFIX};
 use crate::state::{Shared, State};
 use crate::writer::FRAME_SIZE_MAX;
@@ -199,9 +201,10 @@ impl Replay {
         self.index.segments.push_back(Segment::new(listing, layout, file, self.next_serial));
         let stamped = bytes.chunks(SECTOR).take_while(|sector| has_stamp(sector, listing.salt));
         self.stamped_before.push((stamped.count() * SECTOR) as u64);
-        let payload = layout.payload(bytes.clone());
+        let lap = Lap { salt: listing.salt, layout };
+        let payload = Payload::of(&bytes, 0, lap);
         let (mut offset, mut end) = (0, 0);
-        while let Some(mut frame) = Frame::find(&payload, Lap { salt: listing.salt, layout }, offset) {
+        while let Some(mut frame) = Frame::find(&payload, lap, offset) {
             offset = frame.extent.end;
             if frame.id.serial != self.next_serial {
                 self.note_damage("frames are missing or out of place");

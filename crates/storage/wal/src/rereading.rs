@@ -10,9 +10,9 @@ use bytes::Bytes;
 use kelpie_env::{File, FileError, yield_now};
 use kelpie_types::Set;
 
-use crate::frame::{Frame, Lap, PART_SIZE_MAX};
+use crate::frame::{Frame, PART_SIZE_MAX};
 use crate::index::Place;
-use crate::layout::Layout;
+use crate::layout::{Lap, Payload};
 use crate::manifest::Listing;
 use crate::reader::READ_SIZE_MAX;
 use crate::state::{Shared, State};
@@ -66,14 +66,15 @@ async fn examine(shared: &Shared, listing: Listing) -> Result<Option<Vec<u64>>, 
         let index = &shared.state.borrow().index;
         let (number, segment) =
             (index.oldest..).zip(&index.segments).find(|(_, it)| it.listing == listing)?;
-        Some((number, segment.file.clone(), segment.lap(), segment.layout.capacity(segment.filled)))
+        Some((number, segment.file.clone(), segment.lap(), segment.filled))
     };
     let Some((_, file, lap @ Lap { layout, .. }, filled)) = look_up() else { return Ok(None) };
+    let frames_in = |bytes: &Bytes| Payload::of(&bytes.slice(..filled as usize), 0, lap);
     // What is cut off reads as zeros, but a start can't tell that it had no frame.
     let is_short = file.size_uncached().await? < listing.size;
     if !is_short {
-        match read_in_pieces(&*file, layout, listing.size).await {
-            Ok(bytes) if has_all_frames(&bytes[..filled as usize], lap).await => return Ok(None),
+        match read_in_pieces(&*file, listing.size).await {
+            Ok(bytes) if has_all_frames(&frames_in(&bytes), lap).await => return Ok(None),
             Err(_) if shared.witness.has_bad_sector(&*file, 0, listing.size as usize).await => {
                 shared.has_met_bad_sector.set(true);
             }
@@ -88,40 +89,39 @@ async fn examine(shared: &Shared, listing: Listing) -> Result<Option<Vec<u64>>, 
         |_| false,
     )
     .await
-    .map(|(bytes, bad_pages)| (layout.payload(bytes), bad_pages));
+    .map(|(bytes, bad_pages)| (frames_in(&bytes), bad_pages));
     let has_frames = match &read {
-        Ok((bytes, _)) => has_all_frames(&bytes[..filled as usize], lap).await,
+        Ok((payload, _)) => has_all_frames(payload, lap).await,
         Err(_) => false,
     };
     let has_many_bad_sectors =
         read.is_err() && shared.witness.has_bad_sector(&*file, 0, listing.size as usize).await;
     let Some((number, ..)) = look_up() else { return Ok(None) };
-    let is_judged = |place: &&Place| place.segment == number && place.offset < filled;
+    let is_judged = |place: &&Place| place.segment == number && place.offset < layout.capacity(filled);
     if has_many_bad_sectors {
         let judged = shared.state.borrow().index.places().filter(is_judged).cloned().collect();
-        let ruined = read_one_by_one(shared, &*file, layout, judged).await;
+        let ruined = read_one_by_one(shared, &*file, lap, judged).await;
         return Ok(look_up().map(|_| ruined));
     }
-    let (bytes, bad_pages) = read?;
+    let (payload, bad_pages) = read?;
     // A bad sector counts even where nothing is written, since a start may be unable to tell that it hides no frame.
     if has_frames && bad_pages.is_empty() && !is_short {
         return Ok(None);
     }
     let is_ruined = |place: &&Place| {
         let is_unreadable = bad_pages.iter().any(|page| layout.pages(place.extent()).contains(page));
-        place.part.length > 0 && (is_unreadable || !place.part.is_intact(&bytes[place.within(0)]))
+        place.part.length > 0 && (is_unreadable || place.bytes_in(&payload).is_none())
     };
     let index = &shared.state.borrow().index;
     Ok(Some(index.places().filter(is_judged).filter(is_ruined).map(|place| place.part.id.put).collect()))
 }
 
 /// Reads parts as the cleaner would from an unsound segment, and gives the puts of those that don't read well.
-async fn read_one_by_one(shared: &Shared, file: &dyn File, layout: Layout, places: Vec<Place>) -> Vec<u64> {
+async fn read_one_by_one(shared: &Shared, file: &dyn File, lap: Lap, places: Vec<Place>) -> Vec<u64> {
     let mut ruined = Vec::new();
     for place in places.iter().filter(|place| place.part.length > 0) {
-        let pages = layout.pages(place.extent());
-        let within = place.within(layout.capacity(pages.start));
-        let is_intact = |bytes: &Bytes| place.part.is_intact(&layout.payload(bytes.clone())[within.clone()]);
+        let pages = lap.layout.pages(place.extent());
+        let is_intact = |bytes: &Bytes| place.bytes_in(&Payload::of(bytes, pages.start, lap)).is_some();
         let read =
             shared.witness.read_surely(file, pages.start, (pages.end - pages.start) as usize, is_intact);
         if !read.await.is_ok_and(|it| is_intact(&it)) {
@@ -131,20 +131,19 @@ async fn read_one_by_one(shared: &Shared, file: &dyn File, layout: Layout, place
     ruined
 }
 
-/// Gives the payload.
-async fn read_in_pieces(file: &dyn File, layout: Layout, length: u64) -> Result<Vec<u8>, FileError> {
+async fn read_in_pieces(file: &dyn File, length: u64) -> Result<Bytes, FileError> {
     let mut bytes = Vec::with_capacity(length as usize);
     for offset in (0..length).step_by(READ_SIZE_MAX as usize) {
         let pages = file.read_uncached(offset, READ_SIZE_MAX.min(length - offset) as usize).await?;
-        bytes.extend_from_slice(&layout.payload(pages));
+        bytes.extend_from_slice(&pages);
     }
-    Ok(bytes)
+    Ok(bytes.into())
 }
 
 /// Whether frames with sound bodies lie end to end through all of the payload.
-async fn has_all_frames(payload: &[u8], lap: Lap) -> bool {
+async fn has_all_frames(payload: &Payload, lap: Lap) -> bool {
     let mut offset = 0;
-    while lap.layout.capacity(offset) < payload.len() as u64 {
+    while lap.layout.capacity(offset) < payload.end() {
         let Some(mut frame) = Frame::find(payload, lap, offset) else { return false };
         if frame.extent.start != offset || !frame.verify(payload) {
             return false;
@@ -161,7 +160,7 @@ pub fn head_to_go_with(state: &State, key: Key, body: &[u8]) -> Option<Bytes> {
     let (mut pieces, mut label) = (body.chunks(PART_SIZE_MAX), None);
     for Place { part, .. } in places {
         let piece = pieces.next().unwrap_or_default();
-        if part.checksum.is_some() && !part.is_intact(piece) {
+        if part.checksum.is_some() && !part.passes_checksum(piece) {
             return None;
         }
         label = part.label.clone();

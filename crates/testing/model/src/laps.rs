@@ -3,6 +3,8 @@
 //! [`last_frames`](crate::last_frames) takes it that a sector is blank just when no frame over it was finished. This
 //! shows that the last lap's stamp means the same, through power cuts at any step, a start's own included.
 //! Only the last frame can be in doubt, so each lap has one, and the rest of the segment is its skipped end.
+//! Guests choose their bytes, so a body may pass its checksum whatever is in its sectors, and a checksum is only ever
+//! sure to catch rot.
 
 use stateright::{Model, Property};
 
@@ -26,6 +28,8 @@ pub enum Rule {
     StartsStampAgain,
     /// A start stamps over a frame in doubt before the manifest has the doubt.
     DoubtsAreDurableFirst,
+    /// A frame is whole if it passes its checksums.
+    WholeFramesHaveThisLapsStamps,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -44,6 +48,7 @@ pub const SUITE: Suite<Scenario, Rule> = Suite {
         (Rule::SkippedEndsAreStamped, FOUR_FRAMES),
         (Rule::StartsStampAgain, FOUR_FRAMES),
         (Rule::DoubtsAreDurableFirst, FOUR_FRAMES),
+        (Rule::WholeFramesHaveThisLapsStamps, FOUR_FRAMES),
     ],
     harmless: &[],
     hunt: Search::BreadthFirst,
@@ -73,11 +78,12 @@ struct Sector {
     /// The lap whose stamp it has. Zeros, rubbish and a bad sector have none.
     lap: Option<u8>,
     piece_of: Option<Frame>,
+    is_rotten: bool,
 }
 
 impl Sector {
     fn stamped(lap: u8) -> Self {
-        Self { lap: Some(lap), piece_of: None }
+        Self { lap: Some(lap), piece_of: None, is_rotten: false }
     }
 }
 
@@ -107,6 +113,8 @@ struct State {
     /// The frame of this lap that somebody was told of.
     answered: Option<Frame>,
     is_harmed: bool,
+    /// A start has taken a frame with a sector that isn't its own.
+    has_taken_a_stranger: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -152,11 +160,19 @@ impl Laps {
         })
     }
 
+    /// At the worst, which is that every checksum passes that can.
+    fn seems_whole(&self, state: &State, frame: Frame) -> bool {
+        let has_stamp =
+            |it: &Sector| it.lap == Some(state.lap) || !self.keeps(Rule::WholeFramesHaveThisLapsStamps);
+        state.sectors[..frame.length].iter().all(|sector| !sector.is_rotten && has_stamp(sector))
+    }
+
     fn start(&self, state: &mut State) {
         state.phase = match state.table() {
             // Nothing says how far an unlisted file had got, so all of it is stamped.
             _ if !state.is_listed => Phase::Retired(0),
-            Some(frame) if state.is_whole(frame) => {
+            Some(frame) if self.seems_whole(state, frame) => {
+                state.has_taken_a_stranger |= !state.is_whole(frame);
                 state.answered = Some(frame);
                 Phase::Written(frame)
             }
@@ -183,6 +199,7 @@ impl Model for Laps {
             frames: 0,
             answered: None,
             is_harmed: false,
+            has_taken_a_stranger: false,
         }]
     }
 
@@ -202,8 +219,8 @@ impl Model for Laps {
             // A sector that goes back by one lap is a write that the drive never kept, which a blank one hides too.
             Phase::Off => {
                 for at in 0..SECTORS {
-                    let erased = Sector { lap: None, piece_of: None };
-                    let rotten = Sector { piece_of: None, ..state.sectors[at] };
+                    let erased = Sector { lap: None, piece_of: None, is_rotten: false };
+                    let rotten = Sector { piece_of: None, is_rotten: true, ..state.sectors[at] };
                     let harms = [erased, rotten].into_iter().chain((0..state.lap - 1).map(Sector::stamped));
                     actions.extend(harms.map(|to| Action::Harm(at, to)));
                 }
@@ -231,7 +248,7 @@ impl Model for Laps {
                 state.phase = Phase::Writing(Frame { id: state.frames, lap: state.lap, length });
             }
             (Action::Write(at), Phase::Writing(frame)) => {
-                state.sectors[at] = Sector { lap: Some(state.lap), piece_of: Some(frame) };
+                state.sectors[at] = Sector { piece_of: Some(frame), ..Sector::stamped(state.lap) };
             }
             (Action::Answer, Phase::Writing(frame)) => {
                 (state.answered, state.phase) = (Some(frame), Phase::Written(frame));
@@ -263,6 +280,9 @@ impl Model for Laps {
         vec![
             Property::always("an answered frame is kept, or in doubt", |_, state: &State| {
                 state.phase != Phase::Open || state.answered.is_none() || state.has_saved_doubt
+            }),
+            Property::always("no stale sector is taken for a record", |_, state: &State| {
+                !state.has_taken_a_stranger
             }),
             Property::always("power cuts alone leave no doubt", |_, state: &State| {
                 state.is_harmed || !state.has_saved_doubt

@@ -3,7 +3,8 @@
 //!
 //! The write is a frame of two sectors, each of which has the table. The cut may leave a sector that was being written
 //! unreadable, which is no loss. Afterwards some keepers are harmed, and the operator's word is true.
-//! A sector is blank if it has the last lap's stamp, which [`laps`](crate::laps) justifies.
+//! A sector is blank if it has the last lap's stamp, which [`laps`](crate::laps) justifies. What the last lap left there may
+//! pass the frame's checksums, since guests choose their bytes.
 
 use kelpie_log::ends::{End, are_doubts_losses};
 use kelpie_log::resume::{Worth, may_go_on};
@@ -28,6 +29,8 @@ pub enum Rule {
     UnreadableIsADoubt,
     /// Doubts are passed over whatever else is lost.
     DoubtsCountBesideALoss,
+    /// A frame of which a table is left is kept if it passes its checksums.
+    StampsOutweighChecksums,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -45,6 +48,7 @@ pub const SUITE: Suite<Scenario, Rule> = Suite {
         (Rule::BlankIsUnwritten, Scenario { losses: 0 }),
         (Rule::UnreadableIsADoubt, Scenario { losses: 0 }),
         (Rule::DoubtsCountBesideALoss, THREE_LOSSES),
+        (Rule::StampsOutweighChecksums, Scenario { losses: 0 }),
     ],
     harmless: &[],
     hunt: Search::BreadthFirst,
@@ -111,6 +115,12 @@ impl LastFrames {
         self.without != Some(rule)
     }
 
+    /// Whether a start keeps the frame, if every checksum passes that can.
+    fn is_kept(&self, frame: [Sector; 2]) -> bool {
+        let passes = frame.contains(&Sector::Written) && !frame.contains(&Sector::Unreadable);
+        passes && (frame == [Sector::Written; 2] || !self.keeps(Rule::StampsOutweighChecksums))
+    }
+
     fn end(&self, Keeper { frame, is_emptied, .. }: Keeper) -> End {
         let has = |sector| frame.contains(&sector);
         let is_unwritten = match has(Sector::Written) {
@@ -120,7 +130,7 @@ impl LastFrames {
         };
         if is_emptied || (has(Sector::Unreadable) && !self.keeps(Rule::UnreadableIsADoubt)) {
             End::Lost
-        } else if is_unwritten || frame == [Sector::Written; 2] {
+        } else if is_unwritten || self.is_kept(frame) {
             End::Sound
         } else {
             End::InDoubt
@@ -192,6 +202,11 @@ impl Model for LastFrames {
     fn properties(&self) -> Vec<Property<Self>> {
         const ALL: u8 = (1 << KEEPERS) - 1;
         vec![
+            // A takeover takes a body from any one keeper that lists it.
+            Property::always("no keeper offers a body that wasn't written", |model: &Self, state: &State| {
+                let is_false = |it: &Keeper| model.is_kept(it.frame) && it.frame != [Sector::Written; 2];
+                state.was_saved.is_none() || !state.keepers.iter().any(is_false)
+            }),
             Property::always("no resume misses a saved write", |model: &Self, state: &State| {
                 !(0..ALL).any(|heard| state.is_missed_by(heard) && model.resumes_without_margin(state, heard))
             }),

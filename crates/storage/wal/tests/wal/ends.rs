@@ -14,6 +14,11 @@ pub fn write_a_last_frame(rig: &mut Rig, length: u64) -> (String, Vec<u64>) {
     rig.sync();
     rig.world.run_for(5 * SECOND);
     rig.put(key(9, 1), length);
+    cut_after_a_last_frame(rig)
+}
+
+/// The same for whatever is queued.
+pub fn cut_after_a_last_frame(rig: &mut Rig) -> (String, Vec<u64>) {
     rig.sync();
     rig.machine.power_cut_losing_all();
     let mut frames = Vec::new();

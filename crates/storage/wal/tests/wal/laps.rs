@@ -13,7 +13,7 @@ use crate::rig::{MIB, Rig, SECOND, key};
 
 const PAGE: usize = 4096;
 
-fn segments(rig: &Rig) -> BTreeMap<String, Bytes> {
+pub fn segments(rig: &Rig) -> BTreeMap<String, Bytes> {
     let names = rig.drive.files().into_iter().filter(|name| name.starts_with("wal-"));
     names.map(|name| (name.clone(), rig.drive.read_file(&name).unwrap())).collect()
 }

@@ -10,3 +10,4 @@ mod laps;
 mod rereading;
 mod rig;
 mod space;
+mod stale_sectors;

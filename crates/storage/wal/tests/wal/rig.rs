@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use kelpie_sim_env::{Drive, Machine, World};
-use kelpie_types::{LogId, Position};
+use kelpie_types::{LogId, Position, crc32c};
 use kelpie_wal::{Dropped, Key, ReadError, Recovered, Wal};
 
 pub const MIB: u64 = 1 << 20;
@@ -82,6 +82,16 @@ impl Rig {
         let (drive, noise) = (machine.drive(), NOISE.with(Bytes::clone));
         let (model, at_open, since_open, synced) = Default::default();
         Self { seed, world, machine, drive, wal, model, at_open, since_open, synced, noise }
+    }
+
+    /// From now on bodies are zeros but for a word here and there, which is followed by what cancels its CRC-32C. So a
+    /// body keeps its checksum when it is given sectors of others, unless a word is cut in two.
+    pub fn use_twin_bodies(&mut self) {
+        let word = |number: u32| {
+            let check = crc32c(&number.to_le_bytes()) ^ crc32c(&[0; 4]);
+            [&number.to_le_bytes()[..], &check.to_le_bytes(), &[0; 492]].concat()
+        };
+        self.noise = (1..5000).flat_map(word).collect();
     }
 
     pub fn below(&self, bound: u64) -> u64 {
