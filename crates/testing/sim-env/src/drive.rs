@@ -9,6 +9,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use kelpie_env::Folder;
 
+use crate::Random;
 use crate::contents::{Contents, Edit, PAGE, SECTOR};
 use crate::directory::{Directory, Names, Renaming};
 use crate::executor::{Executor, Group};
@@ -72,6 +73,8 @@ pub(crate) struct Device {
     /// Of whoever opened it last.
     lock: RefCell<Weak<Lock>>,
     capacity: Cell<u64>,
+    /// The most that another program's files take, and the source of their sizes.
+    neighbour: RefCell<Option<(u64, Random)>>,
     latency: RefCell<RangeInclusive<Duration>>,
     bytes_per_second: Cell<u64>,
     /// The least that an operation keeps the drive to itself, in nanoseconds.
@@ -89,9 +92,15 @@ impl Device {
         directory.cached.values().map(|inode| inode.borrow().cached.space()).sum()
     }
 
+    fn neighbours_space(&self) -> u64 {
+        self.neighbour.borrow().as_ref().map_or(0, |(most, random)| most / 2 * random.below(3))
+    }
+
     pub fn free_space(&self) -> u64 {
         match self.overwrites.get() {
-            Overwrites::Taken => self.capacity.get().saturating_sub(self.used_space()),
+            Overwrites::Taken => {
+                self.capacity.get().saturating_sub(self.used_space() + self.neighbours_space())
+            }
             Overwrites::OutOfTheReserve | Overwrites::Refused => 0,
         }
     }
@@ -172,6 +181,7 @@ impl Drive {
             stale_free_space: Cell::default(),
             lock: RefCell::default(),
             capacity: Cell::new(CAPACITY),
+            neighbour: RefCell::default(),
             latency: RefCell::new(LATENCY),
             bytes_per_second: Cell::new(BYTES_PER_SECOND),
             operation_time: Cell::default(),
@@ -385,6 +395,12 @@ impl Drive {
         self.0.stale_free_space.take();
     }
 
+    /// Has another program take up to this much and give it back, so that the free space may change between any two
+    /// calls, until the drive is [mended](Self::mend). It draws nothing from the world's own stream.
+    pub fn share_space(&self, bytes_max: u64, seed: u64) {
+        self.0.neighbour.replace(Some((bytes_max, Random::new(seed))));
+    }
+
     /// Takes all that is free. Until the capacity is next set, [`Folder::free_space`] doesn't show that.
     pub fn fill_unnoticed(&self) {
         self.0.stale_free_space.set(Some(self.0.free_space()));
@@ -489,6 +505,7 @@ impl Drive {
         self.set_latency(LATENCY);
         self.0.operation_time.set(0);
         self.set_capacity(CAPACITY);
+        self.0.neighbour.take();
         self.fail_syncs(0.0);
         self.fail_writes(0.0);
         self.mend_reads();

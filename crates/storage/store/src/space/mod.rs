@@ -16,7 +16,7 @@ use std::time::Duration;
 
 use kelpie_env::Instant;
 pub use shed::PUNCHES_MAX;
-use tokio::sync::Mutex;
+use tokio::sync::{Mutex, MutexGuard};
 
 use crate::Space;
 use crate::background::ROOM_FACTOR;
@@ -165,10 +165,10 @@ impl Allocator {
     }
 
     pub async fn make_long_run(&self) -> bool {
-        let _growing = self.growing.lock().await;
+        let growing = self.growing.lock().await;
         if self.state.borrow().spare.long_pages() == 0 && self.can_make_long_run() {
             let frontier = self.state.borrow().frontier;
-            self.grow(frontier.next_multiple_of(MIB) + MIB - frontier).await;
+            self.grow(&growing, frontier.next_multiple_of(MIB) + MIB - frontier).await;
         }
         self.state.borrow().spare.long_pages() > 0
     }
@@ -187,23 +187,30 @@ impl Allocator {
             let state = self.state.borrow();
             (state.promised + pages + kept_back).saturating_sub(state.spare.pages())
         };
-        // Pages that are there needn't wait for others' growth.
-        let has_all = missing() == 0 && self.ample_growth(pages, 0) == 0;
-        let _growing = if has_all { None } else { Some(self.growing.lock().await) };
+        let note_write = || {
+            if pages > 0 {
+                self.state.borrow_mut().last_write = self.shared.rt.now();
+            }
+        };
+        // Pages that are there needn't wait for others' growth. The drive's free space may be different at each look, so
+        // this isn't asked again.
+        if missing() == 0 && self.ample_growth(pages, 0) == 0 {
+            note_write();
+            return Some(Promise::of(pages, self));
+        }
+        let growing = self.growing.lock().await;
         let room = self.shared.gauge.room(space);
         if missing() > room {
             return None;
         }
-        if pages > 0 {
-            self.state.borrow_mut().last_write = self.shared.rt.now();
-        }
+        note_write();
         let ample = self.ample_growth(pages, missing());
         if ample > missing() {
-            self.grow(ample.min(room)).await;
+            self.grow(&growing, ample.min(room)).await;
         }
         // Holes may be punched while this waits.
         while missing() > 0 {
-            if missing() > self.shared.gauge.room(space) || !self.grow(missing()).await {
+            if missing() > self.shared.gauge.room(space) || !self.grow(&growing, missing()).await {
                 return None;
             }
         }
@@ -224,9 +231,9 @@ impl Allocator {
         let step = (surge / 4).max(MIB) / MIB * MIB;
         // What is still lacking after these is left for the next call.
         for _ in (0..=pages / step).take_while(|_| is_due()) {
-            let _growing = self.growing.lock().await;
+            let growing = self.growing.lock().await;
             let step = step - self.state.borrow().frontier % MIB;
-            self.grow(step).await.then_some(()).ok_or(Full)?;
+            self.grow(&growing, step).await.then_some(()).ok_or(Full)?;
             self.shared.work.notify();
         }
         Ok(())
@@ -249,14 +256,16 @@ impl Allocator {
         (scattered.max(step).min(allowed) + state.frontier) / MIB * MIB - state.frontier
     }
 
-    async fn grow(&self, pages: u64) -> bool {
+    /// Two at once would both begin at the frontier, and give out the same pages or cut off each other's.
+    async fn grow(&self, _growing: &MutexGuard<'_, ()>, pages: u64) -> bool {
         let run = Run { start: self.state.borrow().frontier, length: pages };
         if self.shared.data.reserve(run).await.is_err() {
             // Part of it may have been taken.
             self.shared.data.drop_from(run.start).await.ok();
             return false;
         }
-        self.state.borrow_mut().frontier = run.end();
+        let frontier = std::mem::replace(&mut self.state.borrow_mut().frontier, run.end());
+        assert_eq!(frontier, run.start, "the store has grown twice at once");
         self.state.borrow_mut().spare.insert(run);
         self.account(-(pages as i64));
         true

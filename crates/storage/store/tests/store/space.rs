@@ -1,8 +1,46 @@
 //! Running out of room, and giving it back.
 
+use futures::future::join_all;
 use kelpie_store::{Space, WriteError};
 
 use crate::rig::{MIB, Rig, object, write};
+use crate::staging::stage;
+
+#[test]
+fn no_page_is_given_out_twice_while_another_program_takes_and_frees_the_drive() {
+    for seed in 0..32 {
+        let mut rig = Rig::new(seed);
+        // Among scraps the store grows although it lacks nothing, but only if the drive seems to have room.
+        for slot in 1000..2000 {
+            rig.merge(write(object(slot), 0..4, 1, 0)).unwrap();
+        }
+        (1000..2000).step_by(2).for_each(|slot| rig.store.remove(object(slot)));
+        rig.drive.set_capacity(rig.drive.used_space() + 128 * MIB);
+        rig.drive.share_space(256 * MIB, seed);
+        let worker = async |worker: u64| {
+            let mut stored = Vec::new();
+            for number in (worker..120).step_by(4) {
+                let change = match worker {
+                    0 => write(object(number as u32 + 1), 0..24, 1, 0),
+                    _ => stage(number, 24 * worker as u16),
+                };
+                match rig.store.merge(vec![change.clone()], Space::Normal).await {
+                    Ok(()) => stored.push(change),
+                    Err(error) => assert_eq!(error, WriteError::Full),
+                }
+            }
+            stored
+        };
+        let stored = rig.run(join_all((0..4).map(worker))).concat();
+        assert!(stored.len() > 20, "seed {seed}: only {} were stored", stored.len());
+        rig.drive.mend();
+        rig.power_cycle();
+        for change in stored {
+            assert!(rig.blocks(change.object) == change.blocks, "seed {seed}: {} differs", change.object);
+        }
+        rig.assert_empties();
+    }
+}
 
 #[test]
 fn a_filling_drive_keeps_room_for_the_keeper_and_for_deletes() {
