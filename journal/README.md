@@ -96,6 +96,7 @@ Each has the problem, the options and their figures, what was chosen, and what w
 | [store-layout](store-layout.md), [keeper-file](keeper-file.md) | what is on the drive |
 | [log-device](log-device.md) | a node whose data folder fails goes on as a gateway |
 | [many-drives](many-drives.md) | a store for each drive, against a node for each; telling a busy drive from a hung one |
+| [busy-or-hung](busy-or-hung.md) | one rule for telling a queue from a hang, for a drive and for its node |
 | [bad-reads](bad-reads.md) | one bad read proves nothing |
 | [slow-writes](slow-writes.md) | each step of the slowest writes, their limit and the rig's share; logging a journal's commits |
 | [last-timings](last-timings.md) | 0.4.0 beside 0.3.0, and the commands that users wait for |

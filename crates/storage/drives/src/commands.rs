@@ -5,7 +5,7 @@ use std::rc::Rc;
 use kelpie_env::FileError;
 use kelpie_node_api::{DriveAction, DriveCommand, DriveState};
 
-use crate::drive::Drive;
+use crate::drive::{Drive, Volume};
 use crate::opening::{Claimed, Unusable};
 use crate::registry::{Entry, Mode};
 use crate::timeouts::ADD_TIMEOUT;
@@ -170,6 +170,8 @@ impl Drives {
         if !(force || is_drained || drive.is_given_up.get()) {
             return Err(CommandError::NotDrained);
         }
+        // A draining drive is still the last resort, so it could be given a copy while the list is being saved.
+        let _leaving = drive.volume().map(Volume::begin_leaving);
         let entry = Entry { mode: Mode::Removed, ..drive.entry() };
         // The settings may have come to name it since they were read, and would bring it back at the next start.
         self.save_registry(&entry).await?;

@@ -345,12 +345,6 @@ impl Drives {
         self.serving.borrow().iter().any(|volume| volume.store.is_in_surge())
     }
 
-    /// See [`kelpie_env::Folder::oldest_operation`]. Only drives that are in service count.
-    pub fn oldest_operation(&self) -> Duration {
-        let oldest = |volume: &Rc<Volume>| kelpie_env::Folder::oldest_operation(&*volume.folder);
-        self.serving.borrow().iter().map(oldest).max().unwrap_or_default()
-    }
-
     /// A stalled drive counts until it is given up, so that a hiccup doesn't change the node's size.
     pub fn usage(&self) -> Usage {
         let mut listed = self.listed();

@@ -20,6 +20,8 @@ pub struct Drive {
     entry: RefCell<Entry>,
     state: Cell<DriveState>,
     cause: RefCell<Option<String>>,
+    /// What is wrong with a drive that serves all the same, since the node has no other.
+    pub ailment: RefCell<Option<String>>,
     pub is_given_up: Cell<bool>,
     /// It can't be opened before the node has joined, so the start mustn't wait for it.
     pub awaits_cluster: Cell<bool>,
@@ -54,20 +56,29 @@ pub struct Volume {
     /// Whether it has ever served, and so is known to be this cluster's.
     pub is_adopted: Cell<bool>,
     is_serving: Cell<bool>,
+    is_leaving: Cell<bool>,
     withdrawn: Signal,
+}
+
+pub struct Leaving(Rc<Volume>);
+
+impl Drop for Leaving {
+    fn drop(&mut self) {
+        self.0.is_leaving.set(false);
+    }
 }
 
 impl Drive {
     pub fn new(entry: Entry) -> Rc<Self> {
         let state = if entry.mode == Mode::Removed { DriveState::Removed } else { DriveState::Opening };
-        let (cause, is_given_up, awaits_cluster, volume, task) = Default::default();
+        let (cause, ailment, is_given_up, awaits_cluster, volume, task) = Default::default();
         Rc::new(Self {
             entry: entry.into(),
             state: state.into(),
             cause,
+            ailment,
             is_given_up,
             awaits_cluster,
-
             volume,
             task,
         })
@@ -97,6 +108,7 @@ impl Drive {
         }
         self.state.set(state);
         self.cause.replace(cause);
+        self.ailment.take();
     }
 
     pub fn volume(&self) -> Option<Rc<Volume>> {
@@ -116,10 +128,11 @@ impl Drive {
         let volume = self.volume();
         let usage = volume.as_ref().map(|volume| volume.store.usage()).unwrap_or_default();
         let figure = |get: fn(&Volume) -> u64| volume.as_deref().map_or(0, get);
+        let ailment = self.ailment.borrow().clone();
         DriveStatus {
             path,
-            state: self.state(),
-            cause: self.cause(),
+            state: if ailment.is_some() { DriveState::Stalled } else { self.state() },
+            cause: ailment.or(self.cause()),
             given_up: self.is_given_up.get(),
             draining: self.entry.borrow().mode == Mode::Draining,
             objects: usage.objects,
@@ -159,6 +172,7 @@ impl Volume {
             need: Need::default(),
             is_adopted: Cell::default(),
             is_serving: Cell::default(),
+            is_leaving: Cell::default(),
             withdrawn: Signal::default(),
         })
     }
@@ -169,7 +183,14 @@ impl Volume {
     }
 
     pub fn is_serving(&self) -> bool {
-        self.is_serving.get() && !self.scope.is_halted()
+        self.is_serving.get() && !self.is_leaving.get() && !self.scope.is_halted()
+    }
+
+    /// Has it take nothing, and answer for nothing that is under way, until the guard is dropped.
+    pub fn begin_leaving(self: Rc<Self>) -> Leaving {
+        self.is_leaving.set(true);
+        self.withdrawn.notify();
+        Leaving(self)
     }
 
     pub fn set_serving(&self, is_serving: bool) {

@@ -3,6 +3,8 @@
 //! Gateways go round a node that stores nothing, but one that has eleven good drives only looks busy. So the node
 //! itself must stop waiting for the twelfth. That drive keeps its store, and is served again as it is.
 //! One that is only slow serves again as soon as it is [needed](crate::need).
+//!
+//! A node's last drive goes on serving whatever it does. But it is reported as stalled, and the node asks to be down.
 
 use std::cell::Cell;
 use std::time::Duration;
@@ -14,8 +16,8 @@ use kelpie_node_api::DriveState;
 use crate::Drives;
 use crate::drive::{Drive, Volume};
 use crate::timeouts::{
-    BATCH_MAX, HELD_MIN, LOOK_INTERVAL, OVERDUE, PROBE_INTERVAL_BUSY, PROBE_INTERVAL_IDLE, PROBES_TO_RETURN,
-    SLOW_LOOKS, STALL, STALLED_LOOKS,
+    BATCH_MAX, HELD_MIN, LOOK_INTERVAL, OVERDUE, PROBE_INTERVAL_BUSY, PROBE_INTERVAL_IDLE, PROBES_TO_AIL,
+    PROBES_TO_RETURN, SLOW_LOOKS, STALL, STALLED_LOOKS,
 };
 
 const PROBE_FILE: &str = "probe";
@@ -40,6 +42,8 @@ struct Probes {
     wanted: Signal,
     /// How many in a row were right and prompt, since the drive last stalled.
     good: Cell<u32>,
+    /// How many in a row were right, however slow, since the drive last hung for seconds.
+    right: Cell<u32>,
     /// When the last one began, if it was right, however long it took.
     last_right: Cell<Option<Instant>>,
 }
@@ -47,16 +51,45 @@ struct Probes {
 impl Drives {
     /// Never ends.
     pub(crate) async fn watch(&self, drive: &Drive, volume: &Volume) {
-        // The node watches its data directory itself, and with no other drive there is nothing to choose.
-        let is_alone = || drive.entry().path.is_none() && self.listed.borrow().len() == 1;
-        self.changed.until(|| (!is_alone()).then_some(())).await;
         let probes = Probes::default();
-        race(self.keep_probing(drive, volume, &probes), self.keep_looking(drive, volume, &probes)).await
+        let looking = async {
+            self.changed.until(|| (!self.is_timed_by_node(drive)).then_some(())).await;
+            self.keep_looking(drive, volume, &probes).await
+        };
+        race(self.keep_probing(drive, volume, &probes), looking).await
+    }
+
+    /// The node times its data directory itself, and with no other drive there is nothing to choose.
+    fn is_timed_by_node(&self, drive: &Drive) -> bool {
+        self.listed.borrow().len() == 1 && drive.entry().path.is_none()
+    }
+
+    /// Whether the last drive hangs or can't be read, so that the node can't keep its copies.
+    pub fn is_ailing(&self) -> bool {
+        self.listed.borrow().iter().any(|drive| drive.ailment.borrow().is_some())
+    }
+
+    /// The age of the oldest operation on any serving drive, unless what that drive has ended `since` shows it to be
+    /// merely busy. `in_data_folder` is that of the oldest which others than a store have in the data directory.
+    pub fn longest_held(&self, since: Instant, mut in_data_folder: Duration) -> Duration {
+        let mut longest = Duration::ZERO;
+        for drive in self.listed.borrow().iter().filter(|drive| drive.state() == DriveState::Ok) {
+            let volume = drive.volume().expect("a drive without a store can't serve");
+            let mut oldest = volume.folder.oldest_operation();
+            if drive.entry().path.is_none() {
+                oldest = oldest.max(std::mem::take(&mut in_data_folder));
+            }
+            if !volume.folder.progress().is_moving(since, oldest) {
+                longest = longest.max(oldest);
+            }
+        }
+        longest.max(in_data_folder)
     }
 
     async fn keep_probing(&self, drive: &Drive, volume: &Volume, probes: &Probes) {
+        let mut wrong = 0_u32;
         loop {
-            if drive.state() == DriveState::Ok {
+            if drive.state() == DriveState::Ok && wrong == 0 && drive.ailment.borrow().is_none() {
                 let used = volume.used.until(|| volume.is_in_use.get().then_some(()));
                 self.rt
                     .timeout(self.rt.jitter(PROBE_INTERVAL_IDLE), race(used, probes.wanted.notified()))
@@ -67,12 +100,17 @@ impl Drives {
             volume.is_in_use.set(false);
             probes.is_under_way.set(true);
             volume.used.notify();
-            let outcome = self.probe(volume).await;
+            let outcome = self.probe(drive, volume).await;
             probes.is_under_way.set(false);
             let is_good = outcome.is_ok() && self.rt.now() - began < STALL;
             probes.good.update(|good| if is_good { good.saturating_add(1) } else { 0 });
             probes.last_right.set(outcome.is_ok().then_some(began));
+            probes.right.update(|right| if outcome.is_ok() { right.saturating_add(1) } else { 0 });
+            wrong = if outcome.is_ok() { 0 } else { wrong.saturating_add(1) };
             match outcome {
+                Ok(()) if probes.right.get() >= PROBES_TO_RETURN && drive.ailment.take().is_some() => {
+                    tracing::info!(drive = self.path_of(drive), "a drive works again")
+                }
                 Ok(()) => {}
                 // The keeper and the store in the data directory deal with their own failures.
                 Err(error @ (ProbeError::Emptied(_) | ProbeError::Write(_)))
@@ -80,7 +118,12 @@ impl Drives {
                 {
                     volume.scope.halt(&error.to_string())
                 }
-                Err(error) => self.leave_aside(drive, error.to_string()),
+                Err(error) => {
+                    self.leave_aside(drive, error.to_string());
+                    if wrong >= PROBES_TO_AIL {
+                        self.note_ailment(drive, error.to_string());
+                    }
+                }
             }
             self.rt.sleep(OVERDUE).await;
             let is_hurried =
@@ -90,18 +133,18 @@ impl Drives {
     }
 
     /// Writes something new, and reads it back.
-    async fn probe(&self, volume: &Volume) -> Result<(), ProbeError> {
+    async fn probe(&self, drive: &Drive, volume: &Volume) -> Result<(), ProbeError> {
         volume.folder.check_names().await.map_err(ProbeError::Emptied)?;
         let page = Bytes::from(self.rt.random().to_le_bytes().repeat(ALIGNMENT / 8));
         let written = async {
             let file = volume.folder.open(PROBE_FILE).await?;
             let began = self.rt.now();
-            // Each step may queue behind other reads.
-            volume.folder.progress().begin_wait();
             file.write_synced(0, vec![page.clone()]).await?;
             // Any drive has its bad moments, so one of those moves the figure only a little.
             let took = self.rt.now() - began;
-            volume.write_time.update(|usual| took.min(2 * usual + Duration::from_millis(1)));
+            if !self.is_timed_by_node(drive) {
+                volume.write_time.update(|usual| took.min(2 * usual + Duration::from_millis(1)));
+            }
             Ok(file)
         };
         let file = match written.await {
@@ -114,7 +157,7 @@ impl Drives {
     }
 
     async fn keep_looking(&self, drive: &Drive, volume: &Volume, probes: &Probes) {
-        let (mut stalled_looks, mut was_awaited, mut last_served) = (0, false, self.rt.now());
+        let (mut stalled_looks, mut last_served) = (0, self.rt.now());
         // Merges that were given up on when it stalled are still in its store's queue.
         let mut has_late_merges = false;
         // It was brought back though it was slow, and has yet to be quick.
@@ -129,6 +172,7 @@ impl Drives {
             if drive.state() == DriveState::Ok {
                 last_served = self.rt.now();
             }
+            let last_look = self.rt.now();
             self.rt.sleep(LOOK_INTERVAL).await;
             self.review_fullness();
             let (progress, batch_time) = (volume.folder.progress(), volume.store.stall());
@@ -138,13 +182,13 @@ impl Drives {
                 self.changed.notify();
             }
             let is_awaited = probes.is_under_way.get() || !batch_time.is_zero();
-            let is_moving = progress.take() && batch_time < BATCH_MAX;
+            let oldest = volume.folder.oldest_operation();
+            // A batch that reads a bad sector again and again ends operations too.
+            let is_in_vain = batch_time >= BATCH_MAX && progress.has_failed_within(batch_time);
+            let is_moving = progress.is_moving(last_look, oldest) && !is_in_vain;
             // A batch may be late for want of CPU, with nothing on the drive at all.
-            let is_at_the_drive = volume.folder.oldest_operation() >= HELD_MIN;
+            let is_at_the_drive = oldest >= HELD_MIN;
             stalled_looks = if is_awaited && is_at_the_drive && !is_moving { stalled_looks + 1 } else { 0 };
-            if !std::mem::replace(&mut was_awaited, is_awaited) {
-                progress.begin_wait();
-            }
             if batch_time >= OVERDUE && drive.state() == DriveState::Ok {
                 probes.wanted.notify();
             }
@@ -154,6 +198,10 @@ impl Drives {
                 if !is_tolerated {
                     self.leave_aside(drive, HANGS.into());
                 }
+            }
+            if stalled_looks >= SLOW_LOOKS {
+                probes.right.set(0);
+                self.note_ailment(drive, HANGS.into());
             }
             if drive.state() != DriveState::Stalled {
                 continue;
@@ -183,6 +231,13 @@ impl Drives {
         if drive.state() == DriveState::Ok && self.serving().len() > 1 {
             tracing::warn!(drive = self.path_of(drive), cause, "leaving a drive aside");
             self.set_state(drive, DriveState::Stalled, Some(cause));
+        }
+    }
+
+    /// For a fault that has lasted, of a drive that couldn't be left aside.
+    fn note_ailment(&self, drive: &Drive, cause: String) {
+        if drive.state() == DriveState::Ok && drive.ailment.replace(Some(cause.clone())).is_none() {
+            tracing::warn!(drive = self.path_of(drive), cause, "the node's last drive has stalled");
         }
     }
 }

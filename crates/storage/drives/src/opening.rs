@@ -62,7 +62,7 @@ pub struct Opened {
 
 impl Opened {
     async fn new(rt: Rt, folder: Rc<dyn Folder>, scope: Rc<Scope>) -> Result<Self, OpenError> {
-        let folder = Tracked::new(folder);
+        let folder = Tracked::new(rt.clone(), folder);
         let untouched = Untouched::load(&*folder).await;
         Ok(Self { store: Unloaded::open(rt, folder.clone()).await?, untouched, folder, scope })
     }

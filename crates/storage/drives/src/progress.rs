@@ -1,4 +1,7 @@
 //! Telling a drive that is busy from one that hangs. Both keep a batch waiting, but the busy one ends operations.
+//!
+//! Not every end will do, since a frozen file system still reads, and a drive can lose one command and go on with the
+//! others. An operation that has waited in a queue is about as old as those that end before it.
 
 use std::cell::Cell;
 use std::rc::Rc;
@@ -6,31 +9,48 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures::FutureExt;
-use kelpie_env::{File, FileError, Folder, Local};
+use kelpie_env::{File, FileError, Folder, Instant, Local, Rt};
+
+use crate::timeouts::{OVERTAKEN_MAX, STALL};
 
 type Outcome<T> = Local<'static, Result<T, FileError>>;
 
-/// What a drive has ended since somebody began to wait for it.
-#[derive(Default)]
+/// One operation may go through the drive's queue this often, as a sync does that commits a file system's journal.
+const PASSES_MAX: u32 = 4;
+
+/// What a drive has lately ended.
 pub struct Progress {
-    reads_begun: Cell<u64>,
-    /// How many had begun by then. Later ones prove nothing: a frozen file system still reads.
-    reads_ahead: Cell<u64>,
-    has_read: Cell<bool>,
-    has_written: Cell<bool>,
+    rt: Rt,
+    last_end: Cell<Option<Instant>>,
+    last_change: Cell<Option<Instant>>,
+    last_failure: Cell<Option<Instant>>,
+    /// How long the slowest of the latest operations took, and when it ended.
+    slowest: Cell<(Duration, Instant)>,
 }
 
 impl Progress {
-    pub fn begin_wait(&self) {
-        self.reads_ahead.set(self.reads_begun.get());
+    /// Whether what has ended since then explains that the oldest operation has taken so long.
+    pub fn is_moving(&self, since: Instant, oldest: Duration) -> bool {
+        let is_queued = self.last_end.get() >= Some(since) && oldest <= PASSES_MAX * self.slowest.get().0;
+        is_queued || (self.last_change.get() >= Some(since) && oldest < OVERTAKEN_MAX)
     }
 
-    /// Whether there has been any since the last call.
-    pub fn take(&self) -> bool {
-        if self.has_written.get() {
-            self.begin_wait();
+    pub fn has_failed_within(&self, time: Duration) -> bool {
+        self.last_failure.get().is_some_and(|failure| self.rt.now() - failure <= time)
+    }
+
+    fn note<T>(&self, began: Instant, is_change: bool, outcome: &Result<T, FileError>) {
+        let (now, (slowest, ended)) = (self.rt.now(), self.slowest.get());
+        if now - began >= slowest || now - ended > STALL {
+            self.slowest.set((now - began, now));
         }
-        self.has_written.take() | self.has_read.take()
+        self.last_end.set(Some(now));
+        if is_change {
+            self.last_change.set(Some(now));
+        }
+        if matches!(outcome, Err(FileError::Failed(_))) {
+            self.last_failure.set(Some(now));
+        }
     }
 }
 
@@ -41,8 +61,12 @@ pub struct Tracked<T: ?Sized> {
 }
 
 impl Tracked<dyn Folder> {
-    pub fn new(inner: Rc<dyn Folder>) -> Rc<Self> {
-        Rc::new(Self { inner, progress: Rc::default() })
+    pub fn new(rt: Rt, inner: Rc<dyn Folder>) -> Rc<Self> {
+        let (last_end, last_change, last_failure, slowest) = Default::default();
+        Rc::new(Self {
+            inner,
+            progress: Rc::new(Progress { rt, last_end, last_change, last_failure, slowest }),
+        })
     }
 
     pub fn progress(&self) -> &Progress {
@@ -51,16 +75,17 @@ impl Tracked<dyn Folder> {
 }
 
 impl<T: ?Sized> Tracked<T> {
+    fn track<R: 'static>(&self, operation: Outcome<R>, is_change: bool) -> Outcome<R> {
+        let (progress, began) = (self.progress.clone(), self.progress.rt.now());
+        Box::pin(operation.inspect(move |outcome| progress.note(began, is_change, outcome)))
+    }
+
     fn reading(&self, read: Outcome<Bytes>) -> Outcome<Bytes> {
-        let (progress, number) = (self.progress.clone(), self.progress.reads_begun.get());
-        progress.reads_begun.set(number + 1);
-        let note = move |_: &_| progress.has_read.update(|has| has || number < progress.reads_ahead.get());
-        Box::pin(read.inspect(note))
+        self.track(read, false)
     }
 
     fn change(&self, operation: Outcome<()>) -> Outcome<()> {
-        let progress = self.progress.clone();
-        Box::pin(operation.inspect(move |_| progress.has_written.set(true)))
+        self.track(operation, true)
     }
 }
 

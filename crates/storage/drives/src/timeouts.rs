@@ -10,7 +10,7 @@ pub const STALLED_LOOKS: u32 = 6;
 pub const STALL: Duration = LOOK_INTERVAL.saturating_mul(STALLED_LOOKS);
 // The rest of a second is for the gateway, which may pause 200 ms before it sends a refused write again.
 const _: () = assert!(STALL.as_millis() + LOOK_INTERVAL.as_millis() <= 500);
-/// The same for a slow drive that the cluster needs.
+/// The same for a slow drive that the cluster needs, and for calling a node's last drive stalled.
 pub const SLOW_LOOKS: u32 = 60;
 
 /// A look counts against a drive only if that has had some operation for this long.
@@ -18,13 +18,17 @@ pub const HELD_MIN: Duration = Duration::from_millis(2);
 
 /// A batch that has taken this long may be reading rubbish again and again, so it brings the next probe forward.
 pub const OVERDUE: Duration = Duration::from_millis(150);
-/// However the drive answers its probes. It is less than has a whole node marked down for a batch.
+/// For a batch whose reads fail, however the drive answers its probes. It is less than has a whole node marked down.
 pub const BATCH_MAX: Duration = Duration::from_secs(3);
+/// An operation hangs if it takes this long while later writes end promptly.
+pub const OVERTAKEN_MAX: Duration = Duration::from_secs(3);
 pub const PROBE_INTERVAL_BUSY: Duration = Duration::from_secs(1);
 /// Health must show a dead drive within a few seconds, even one that nothing uses.
 pub const PROBE_INTERVAL_IDLE: Duration = Duration::from_secs(3);
 /// A stalled drive is used again after this many good probes in a row.
 pub const PROBES_TO_RETURN: u32 = 3;
+/// A node's last drive is called stalled after this many bad ones in a row, since its whole node is then marked down.
+pub const PROBES_TO_AIL: u32 = 3;
 /// A drive that has refused a write for want of room is taken for full this long.
 pub const FULL_MEMORY: Duration = Duration::from_secs(5);
 

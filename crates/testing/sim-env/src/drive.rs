@@ -82,6 +82,9 @@ pub(crate) struct Device {
     busy_until: Cell<u64>,
     /// While it is frozen, the operations that would have ended.
     frozen: RefCell<Option<Vec<u64>>>,
+    /// Whether the next sync is to hang, and the one that does.
+    pub loses_a_sync: Cell<bool>,
+    lost: Cell<Option<u64>>,
     /// Oldest first, each with the time at which it began.
     under_way: RefCell<BTreeMap<u64, (u64, Operation)>>,
 }
@@ -129,7 +132,17 @@ impl Device {
         executor.after(queueing + executor.random.duration(&self.latency.borrow()), move || device.end(id));
     }
 
+    /// Says that the operation which was started last is a sync.
+    pub fn note_sync(&self) {
+        if self.loses_a_sync.take() {
+            self.lost.set(self.under_way.borrow().keys().next_back().copied());
+        }
+    }
+
     fn end(&self, id: u64) {
+        if self.lost.get() == Some(id) {
+            return;
+        }
         if let Some(held) = &mut *self.frozen.borrow_mut() {
             return held.push(id);
         }
@@ -187,6 +200,8 @@ impl Drive {
             operation_time: Cell::default(),
             busy_until: Cell::default(),
             frozen: RefCell::default(),
+            loses_a_sync: Cell::default(),
+            lost: Cell::default(),
             under_way: RefCell::default(),
         }))
     }
@@ -502,6 +517,8 @@ impl Drive {
     /// Gives back the room and the latency that it started with, and ends all failures but bad sectors.
     pub fn mend(&self) {
         self.0.frozen.take().into_iter().flatten().for_each(|id| self.0.end(id));
+        self.0.loses_a_sync.set(false);
+        self.0.lost.take().into_iter().for_each(|id| self.0.end(id));
         self.set_latency(LATENCY);
         self.0.operation_time.set(0);
         self.set_capacity(CAPACITY);
@@ -514,6 +531,11 @@ impl Drive {
     /// No operation ends until the drive is [mended](Self::mend).
     pub fn freeze(&self) {
         self.0.frozen.borrow_mut().get_or_insert_default();
+    }
+
+    /// The next sync of a whole file doesn't end until the drive is [mended](Self::mend), while all else goes on.
+    pub fn lose_a_sync(&self) {
+        self.0.loses_a_sync.set(true);
     }
 
     pub fn counters(&self) -> DriveCounters {

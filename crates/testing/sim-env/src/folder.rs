@@ -328,7 +328,10 @@ impl File for OpenFile {
 
     fn sync(&self) -> Outcome<()> {
         let (opened, serial) = (self.opened.clone(), self.mount.device.executor.serial());
-        self.mount.perform(0, move |mount, _| mount.sync_by(&opened, |inode| inode.sync_before(serial)))
+        let outcome =
+            self.mount.perform(0, move |mount, _| mount.sync_by(&opened, |inode| inode.sync_before(serial)));
+        self.mount.device.note_sync();
+        outcome
     }
 
     fn reserve(&self, offset: u64, length: u64) -> Outcome<()> {

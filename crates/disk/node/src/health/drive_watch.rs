@@ -5,7 +5,8 @@
 //! write that could be overdue, so it makes one of its own.
 //!
 //! A write is overdue too on a node that is short of CPU, or was paused. Marking that node down would only make more
-//! work for the others. So a stall counts only if the drive itself is seen to hold an operation.
+//! work for the others. So a stall counts only if the drive itself is seen to hold an operation. One that keeps
+//! ending others, which took about as long, is only busy.
 
 use std::cell::Cell;
 use std::rc::Rc;
@@ -25,7 +26,6 @@ const STALLED_LOOKS: u32 = 2;
 /// turn of all three threads, so however starved those are, they would have seen the operation end.
 const HOLD_CHECKS: u32 = 8;
 const HOLD_CHECK_INTERVAL: Duration = Duration::from_millis(50);
-const LOOKS_PER_PROBE: u64 = 6;
 const PROBES_TO_FAIL: u32 = 3;
 /// Health may count the copies in an emptied folder for this long. No write is answered meanwhile.
 const NAMES_INTERVAL: Duration = Duration::from_secs(1);
@@ -38,6 +38,22 @@ pub(crate) struct DriveWatch {
     doubted_at: Cell<Option<Instant>>,
     /// Has a permit if the keeper's files are to be reread and mended now.
     read_failed: tokio::sync::Notify,
+}
+
+struct Look {
+    /// For how long the keeper's frame, or the probe, has been under way.
+    data_folder_stall: Duration,
+    /// The same for the stores' oldest batch.
+    store_stall: Duration,
+    has_usable_drive: bool,
+    /// The last drive for objects hangs, or can't be read.
+    is_ailing: bool,
+}
+
+impl Look {
+    fn stall(&self) -> Duration {
+        self.data_folder_stall.max(self.store_stall)
+    }
 }
 
 async fn write_probe(folder: &dyn Folder) -> Result<(), FileError> {
@@ -58,21 +74,22 @@ impl DriveWatch {
         let rt = self.cx.rt();
         let probing_since = &self.probing_since;
         let (mut stalled_looks, mut check_time) = (0_u32, Duration::ZERO);
-        for look in 1_u64.. {
+        loop {
             let has_stalled = stalled_looks >= STALLED_LOOKS;
-            let begins_probe =
-                probing_since.get().is_none() && (has_stalled || look.is_multiple_of(LOOKS_PER_PROBE));
+            let begins_probe = probing_since.get().is_none();
             if begins_probe {
                 self.probe_drive(probing_since.clone());
             }
             rt.sleep(if begins_probe { STALL } else { STALL.saturating_sub(check_time) }).await;
-            let (stall, has_usable_drive) = self.look_at_drive().await;
+            let look = self.look_at_drive().await;
             // A drive is fit again only by a probe that has ended before the next look.
             let awaits_proof = has_stalled && !begins_probe;
             let is_probe_late = has_stalled && probing_since.get().is_some();
             let looked_at = rt.now();
-            let is_stalled =
-                awaits_proof || is_probe_late || (stall >= STALL && self.is_drive_at_fault().await);
+            let is_stalled = awaits_proof
+                || is_probe_late
+                || look.is_ailing
+                || (look.stall() >= STALL && self.is_drive_at_fault(&look).await);
             check_time = rt.now() - looked_at;
             stalled_looks = if is_stalled { stalled_looks + 1 } else { 0 };
             self.doubted_at.set((stalled_looks == 1).then(|| rt.now()));
@@ -87,46 +104,55 @@ impl DriveWatch {
             // Guests can't be served in an era that isn't stored, unless nothing else is done in it.
             if has_stalled
                 && is_stalled
+                && (!look.is_ailing || look.data_folder_stall >= STALL)
                 && self.cx.membership.is_view_withheld()
                 && self.cx.shards.common().has_clients()
             {
                 self.cx.membership.fuse().blow("it hangs, and a new era or format must be stored");
             }
-            self.cx.membership.set_fit(stalled_looks < STALLED_LOOKS && has_usable_drive);
+            self.cx.membership.set_fit(stalled_looks < STALLED_LOOKS && look.has_usable_drive);
         }
     }
 
-    /// For how long the oldest write has been under way, and whether any drive is usable.
-    async fn look_at_drive(&self) -> (Duration, bool) {
+    async fn look_at_drive(&self) -> Look {
         let probing_since = self.probing_since.get();
         let probe_stall = probing_since.map_or(Duration::ZERO, |since| self.cx.rt().now() - since);
         // Both files, because gateways send no write-back to a node that has left an append unanswered.
-        let (store_stall, has_usable_drive) = self
+        let (store_stall, has_usable_drive, is_ailing) = self
             .cx
             .holder
-            .read(|there| (there.holder.store().stall(), there.holder.store().has_usable_drive()))
+            .read(|there| {
+                let drives = there.holder.store();
+                (drives.stall(), drives.has_usable_drive(), drives.is_ailing())
+            })
             .await;
         let (log_stall, is_cleaner_stuck) =
             self.cx.keeper.ask(async |there| (there.wal.stall(), there.wal.is_cleaner_stuck())).await;
         if is_cleaner_stuck {
             self.read_failed.notify_one();
         }
-        (log_stall.max(store_stall).max(probe_stall), has_usable_drive)
+        Look { data_folder_stall: log_stall.max(probe_stall), store_stall, has_usable_drive, is_ailing }
     }
 
     /// It has two tries, since a slow drive may end an operation during the first.
-    async fn is_drive_at_fault(&self) -> bool {
-        self.is_operation_held().await || self.is_operation_held().await
+    async fn is_drive_at_fault(&self, look: &Look) -> bool {
+        self.is_operation_held(look).await || self.is_operation_held(look).await
     }
 
-    async fn is_operation_held(&self) -> bool {
+    async fn is_operation_held(&self, look: &Look) -> bool {
         let began = self.cx.rt().now();
         for _ in 0..HOLD_CHECKS {
             self.cx.rt().sleep(HOLD_CHECK_INTERVAL).await;
             let waited = self.cx.rt().now() - began;
-            let of_stores = self.cx.holder.read(|there| there.holder.store().oldest_operation()).await;
             let of_logs = self.cx.keeper.ask(async |there| there.folder.oldest_operation()).await;
-            if of_stores.max(of_logs).max(self.cx.folder.oldest_operation()) < waited {
+            // A long batch on one drive is no reason to blame another.
+            let in_data_folder = match look.data_folder_stall >= STALL {
+                true => of_logs.max(self.cx.folder.oldest_operation()),
+                false => Duration::ZERO,
+            };
+            let held =
+                self.cx.holder.read(move |there| there.holder.store().longest_held(began, in_data_folder));
+            if held.await < waited {
                 return false;
             }
         }
@@ -137,7 +163,7 @@ impl DriveWatch {
     pub async fn is_drive_stalling(&self) -> bool {
         let Some(doubted_at) = self.doubted_at.get() else { return false };
         let since_then = self.cx.rt().now() - doubted_at;
-        self.look_at_drive().await.0 >= since_then
+        self.look_at_drive().await.stall() >= since_then
     }
 
     /// Halts the node if its folder is emptied. The next start then finds what is really there.

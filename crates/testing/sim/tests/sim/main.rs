@@ -22,6 +22,7 @@ mod failover;
 mod false_losses;
 mod few_hosts;
 mod filling;
+mod fitness;
 mod fleet;
 mod following;
 mod foreign;

@@ -1,0 +1,26 @@
+# Bug 4205: hosts take their busy drives for hung, and are marked down over and over
+
+Status: fixed.
+
+## How it showed
+
+An outside test with capped drives, by a model, lost one host of six on drives of 150 I/Os a second, beside busy readers. Four of the other five were marked down, 7 to 10 times in 100 s, and repair didn't end.
+
+## Cause
+
+The node took a batch of 4 s for a stall, if some operation also lasted 400 ms in the kernel. With 64 there, every operation does on a drive that ends under 160 a second. It never asked whether operations were ending.
+
+## Fix
+
+A drive [is busy](../busy-or-hung.md) if it keeps ending operations that took about as long as its oldest has. If the store is in the data directory, that excuses the keeper's operations there too.
+A long batch on one drive no longer lets a slow operation on the log device count.
+
+Readers still starve write-back on such drives. That is the scheduler's fault, and isn't touched here.
+
+## Cost
+
+A host whose drive is slow but keeps working stays up, and gateways go round it.
+
+## Tests
+
+`fitness::drives_that_are_busy_with_reads_are_not_taken_for_hung`, and for the other side `a_drive_that_holds_one_sync_is_stalled_however_much_else_it_ends`.
