@@ -9,6 +9,7 @@ mod connection;
 mod guest;
 mod judge;
 mod kinds;
+mod laps;
 mod logging;
 mod restores;
 pub mod storm;
@@ -18,6 +19,7 @@ pub use cluster::{Cluster, Layout, Member, STEADY_BUSY_SHARE, Server};
 pub use connection::{Connection, follow_to_its_thread};
 pub use guest::Guest;
 pub use kinds::{Kind, SWEEP};
+pub use laps::run_seed_with_laps;
 pub use logging::print_logs;
 pub use restores::{Tally, run_seed_with_restores};
 pub use swarm::{

@@ -83,6 +83,11 @@ struct Additions {
     /// Instead, restore whole clusters to backups, drill them, and have the other histories' files turn up.
     #[arg(long)]
     restores: bool,
+    // Finds stale sectors that pass for records. Off because a plain seed writes too little to go round a keeper's files.
+    // Turn it on after a change to `wal`. See `journal/bugs/4200-torn-frame-revives-an-old-lap.md`.
+    /// Instead, cut the power again and again while keepers write over earlier laps, with blocks that share a CRC-32C.
+    #[arg(long)]
+    laps: bool,
     // Finds faults in what only drivers ask for. Off so that a plain seed keeps its schedule. Turn it on after a change
     // to how disks are made or deleted. See `journal/drivers-api.md`.
     /// Also clone disks that are in use, label snapshots, and delete disks while their snapshots stay.
@@ -102,7 +107,7 @@ struct Additions {
 
 impl Additions {
     fn kind(self) -> Kind {
-        let Self { fill, chores, resumes, runs, fleet, restores, drivers, groups, gateways } = self;
+        let Self { fill, chores, resumes, runs, fleet, restores, laps, drivers, groups, gateways } = self;
         let flags = [
             (fill, Kind::Fill),
             (chores, Kind::Chores),
@@ -110,6 +115,7 @@ impl Additions {
             (runs, Kind::Runs),
             (fleet, Kind::Fleet),
             (restores, Kind::Restores),
+            (laps, Kind::Laps),
             (drivers, Kind::Drivers),
             (groups, Kind::Groups),
             (gateways, Kind::Gateways),

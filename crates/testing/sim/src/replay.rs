@@ -28,6 +28,10 @@ pub fn run(kind: Kind, seed: u64) {
         Kind::Resumes => run_and_check(|| kelpie_sim::run_seed_with_resumes(seed)),
         Kind::Runs => run_and_check(|| kelpie_sim::run_seed_with_runs(seed)),
         Kind::Fleet => run_and_check(|| kelpie_sim::run_seed_in_a_fleet(seed)),
+        Kind::Laps => {
+            let _limit = TimeLimit::start();
+            kelpie_sim::run_seed_with_laps(seed)
+        }
         Kind::Restores => {
             let _limit = TimeLimit::start();
             let tally = kelpie_sim::run_seed_with_restores(seed);

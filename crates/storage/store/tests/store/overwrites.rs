@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use futures::future::join;
 use kelpie_store::{ReadError, Space, WriteError};
-use kelpie_types::{BLOCK_SIZE, BlockMask, Change, Content, Coverage, Position};
+use kelpie_types::{BLOCK_SIZE, BlockData, BlockMask, Change, Content, Coverage, Position};
 
 use crate::rig::{Rig, START, object, self_checked, write};
 
@@ -149,4 +149,30 @@ fn overwrites_that_partly_find_the_drive_full_are_durable_once_repeated() {
     rig.machine.power_cut_losing_all();
     rig.boot();
     assert!(rig.blocks(object(0)) == found && rig.store.damaged().is_empty());
+}
+
+// Known issue: bug 4202.
+#[test]
+#[should_panic(expected = "an old version passes for the new one")]
+fn a_cut_overwrite_is_noticed_although_its_guest_has_given_it_both_of_the_old_checksums() {
+    // The product of the two polynomials adds nothing to either checksum, wherever it is.
+    let (castagnoli, autosar) = (0x1_05ec_76f1_u128, 0x1_91be_6a5f_u128);
+    let product = (0..33).filter(|bit| autosar >> bit & 1 == 1).fold(0, |sum, bit| sum ^ castagnoli << bit);
+    let version = |position: u64| {
+        let (mut change, mut bytes) = (write(object(0), [0], position, 0), vec![0; BLOCK_SIZE]);
+        bytes[16 * position as usize..][..16].copy_from_slice(&product.to_le_bytes());
+        change.blocks[0].content = Content::Data(BlockData::new(object(0), 0, bytes.into()));
+        change
+    };
+    for seed in 0..100 {
+        let mut rig = Rig::new(seed);
+        rig.merge(version(1)).unwrap();
+        let (store, second) = (rig.store.clone(), version(2));
+        rig.process.rt().spawn(async move { store.merge(vec![second], Space::Normal).await.unwrap() });
+        rig.world.run_for(Duration::from_micros(20 * seed));
+        rig.power_cycle();
+        for block in rig.blocks(object(0)).into_iter().filter(|it| it.content != Content::Damaged) {
+            assert!(block == version(block.position.0).blocks[0], "an old version passes for the new one");
+        }
+    }
 }

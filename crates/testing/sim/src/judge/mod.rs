@@ -12,7 +12,7 @@ use std::cell::Cell;
 
 pub use history::{History, Reader};
 pub use image::Image;
-pub use sectors::{Area, SECTOR, Stamp, ZEROS, fill, stamps};
+pub use sectors::{Area, SECTOR, Stamp, ZEROS, fill, stamps, without_crc};
 
 pub type Tick = u64;
 pub type Era = u64;

@@ -2,6 +2,8 @@
 
 use std::ops::Range;
 
+use kelpie_types::crc32c;
+
 pub const SECTOR: u64 = 512;
 const SECTORS_PER_BLOCK: u64 = 8;
 
@@ -30,12 +32,21 @@ impl Area {
     }
 }
 
-/// Each sector repeats four words: the stamp, its own number, and the write's first and last sector.
+/// The bytes, and four more with which they add no more to a CRC-32C than as many zeros would.
+pub fn without_crc(bytes: &[u8]) -> Vec<u8> {
+    [bytes, &(crc32c(bytes) ^ crc32c(&vec![0; bytes.len()])).to_le_bytes()].concat()
+}
+
+/// A sector's last four bytes cancel the CRC-32C of the rest.
+const CHECKED: usize = SECTOR as usize - 4;
+
+/// Each sector repeats four words: the stamp, its own number, and the write's first and last sector. All have the
+/// CRC-32C of zeros, so that no such checksum tells one version of a block from another.
 pub fn fill(stamp: Stamp, sectors: Range<u64>) -> Vec<u8> {
     let mut bytes = Vec::with_capacity(((sectors.end - sectors.start) * SECTOR) as usize);
     for sector in sectors.clone() {
         let words = [stamp, sector, sectors.start, sectors.end - 1].map(u64::to_le_bytes);
-        (0..SECTOR / 32).for_each(|_| bytes.extend_from_slice(words.as_flattened()));
+        bytes.extend(without_crc(&words.as_flattened().repeat(SECTOR as usize / 32)[..CHECKED]));
     }
     bytes
 }
@@ -46,7 +57,9 @@ pub fn stamps(first: u64, bytes: &[u8]) -> Result<Vec<Stamp>, String> {
     for (sector, bytes) in (first..).zip(bytes.chunks(SECTOR as usize)) {
         let word = |index: usize| u64::from_le_bytes(bytes.as_chunks().0[index]);
         let is_in_place = word(1) == sector || bytes[..32] == [0; 32];
-        if !is_in_place || bytes[32..] != bytes[..bytes.len() - 32] {
+        let is_whole =
+            bytes[32..CHECKED] == bytes[..CHECKED - 32] && crc32c(bytes) == crc32c(&[0; SECTOR as usize]);
+        if !is_in_place || !is_whole {
             return Err(format!("sector {sector} holds bytes that were never written there"));
         }
         found.push((word(0), word(2)..word(3) + 1));

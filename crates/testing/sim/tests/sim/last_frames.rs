@@ -142,6 +142,21 @@ fn an_idle_disk_returns_after_such_a_cut_although_a_host_is_emptied_too() {
     });
 }
 
+// Known issue: bug 4209.
+#[test]
+#[should_panic(expected = "a saved write is undone in silence")]
+fn a_saved_write_that_three_drives_destroy_in_a_power_cut_is_missed() {
+    Cluster::simulate(0, Layout::of(5), async |cluster| {
+        for (node, frame) in write_a_last_frame(&cluster).await.iter().enumerate() {
+            erase(&cluster, node, frame);
+        }
+        start(&cluster, &[0, 1, 2, 3, 4]).await;
+        if let Some(guest) = open_in_time(&cluster, "disk", 3).await {
+            assert_eq!(read_number(&guest, 0).await, 2, "a saved write is undone in silence");
+        }
+    });
+}
+
 /// That is three losses, and no power cut explains them.
 #[test]
 fn last_frames_that_cannot_be_read_count_as_lost_beside_an_emptied_keeper() {

@@ -3,7 +3,7 @@
 use std::panic::{UnwindSafe, catch_unwind};
 
 use kelpie_env::sabotage::{self, Rule};
-use kelpie_sim::run_seed;
+use kelpie_sim::{run_seed, run_seed_with_laps};
 use kelpie_sim_env::Machine;
 
 use crate::failover::{Mishap, take_over_from};
@@ -85,6 +85,13 @@ fn blackouts_catch(rule: Rule, after_checkpoint: bool) {
 #[test]
 fn skip_log_sync() {
     blackouts_catch(Rule::SkipLogSync, false);
+}
+
+#[test]
+fn ignore_stamps() {
+    let is_caught =
+        |&seed: &u64| complaint(Rule::IgnoreStamps, || _ = run_seed_with_laps(seed)).contains(WRONG);
+    run_seed_with_laps((0..SEEDS).find(is_caught).expect("no seed caught IgnoreStamps"));
 }
 
 #[test]

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use kelpie_node_api::ClusterCommand;
-use kelpie_sim_env::{Conditions, Drive, Filter};
+use kelpie_sim_env::{Conditions, Drive, Filter, Random};
 
 use super::Nemesis;
 use crate::judge::NEVER;
@@ -297,7 +297,12 @@ impl Nemesis {
         for index in self.some_nodes(&[0.0, 0.5, 1.0]) {
             self.note_ailing(index);
             let drive = self.any_drive(index);
-            drive.set_capacity(drive.used_space() + self.cluster.random().below(64) * 4096);
+            let full = drive.used_space() + self.cluster.random().below(64) * 4096;
+            // Drawn apart. What has filled the drive is then a program that keeps deleting its files, and making more.
+            let apart = Random::new(self.cluster.world.elapsed().as_nanos() as u64 + index as u64);
+            let freed = *apart.pick(&[0, 0, 0, 64 << 20]);
+            drive.set_capacity(full + freed);
+            drive.share_space(2 * freed, apart.u64());
         }
     }
 }
