@@ -9,6 +9,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use kelpie_env::Folder;
 
+use crate::Random;
 use crate::contents::{Contents, Edit, PAGE, SECTOR};
 use crate::directory::{Directory, Names, Renaming};
 use crate::executor::{Executor, Group};
@@ -72,6 +73,8 @@ pub(crate) struct Device {
     /// Of whoever opened it last.
     lock: RefCell<Weak<Lock>>,
     capacity: Cell<u64>,
+    /// The most that another program's files take, and the source of their sizes.
+    neighbour: RefCell<Option<(u64, Random)>>,
     latency: RefCell<RangeInclusive<Duration>>,
     bytes_per_second: Cell<u64>,
     /// The least that an operation keeps the drive to itself, in nanoseconds.
@@ -79,6 +82,9 @@ pub(crate) struct Device {
     busy_until: Cell<u64>,
     /// While it is frozen, the operations that would have ended.
     frozen: RefCell<Option<Vec<u64>>>,
+    /// Whether the next sync is to hang, and the one that does.
+    pub loses_a_sync: Cell<bool>,
+    lost: Cell<Option<u64>>,
     /// Oldest first, each with the time at which it began.
     under_way: RefCell<BTreeMap<u64, (u64, Operation)>>,
 }
@@ -89,9 +95,15 @@ impl Device {
         directory.cached.values().map(|inode| inode.borrow().cached.space()).sum()
     }
 
+    fn neighbours_space(&self) -> u64 {
+        self.neighbour.borrow().as_ref().map_or(0, |(most, random)| most / 2 * random.below(3))
+    }
+
     pub fn free_space(&self) -> u64 {
         match self.overwrites.get() {
-            Overwrites::Taken => self.capacity.get().saturating_sub(self.used_space()),
+            Overwrites::Taken => {
+                self.capacity.get().saturating_sub(self.used_space() + self.neighbours_space())
+            }
             Overwrites::OutOfTheReserve | Overwrites::Refused => 0,
         }
     }
@@ -120,7 +132,17 @@ impl Device {
         executor.after(queueing + executor.random.duration(&self.latency.borrow()), move || device.end(id));
     }
 
+    /// Says that the operation which was started last is a sync.
+    pub fn note_sync(&self) {
+        if self.loses_a_sync.take() {
+            self.lost.set(self.under_way.borrow().keys().next_back().copied());
+        }
+    }
+
     fn end(&self, id: u64) {
+        if self.lost.get() == Some(id) {
+            return;
+        }
         if let Some(held) = &mut *self.frozen.borrow_mut() {
             return held.push(id);
         }
@@ -172,11 +194,14 @@ impl Drive {
             stale_free_space: Cell::default(),
             lock: RefCell::default(),
             capacity: Cell::new(CAPACITY),
+            neighbour: RefCell::default(),
             latency: RefCell::new(LATENCY),
             bytes_per_second: Cell::new(BYTES_PER_SECOND),
             operation_time: Cell::default(),
             busy_until: Cell::default(),
             frozen: RefCell::default(),
+            loses_a_sync: Cell::default(),
+            lost: Cell::default(),
             under_way: RefCell::default(),
         }))
     }
@@ -385,6 +410,12 @@ impl Drive {
         self.0.stale_free_space.take();
     }
 
+    /// Has another program take up to this much and give it back, so that the free space may change between any two
+    /// calls, until the drive is [mended](Self::mend). It draws nothing from the world's own stream.
+    pub fn share_space(&self, bytes_max: u64, seed: u64) {
+        self.0.neighbour.replace(Some((bytes_max, Random::new(seed))));
+    }
+
     /// Takes all that is free. Until the capacity is next set, [`Folder::free_space`] doesn't show that.
     pub fn fill_unnoticed(&self) {
         self.0.stale_free_space.set(Some(self.0.free_space()));
@@ -486,9 +517,12 @@ impl Drive {
     /// Gives back the room and the latency that it started with, and ends all failures but bad sectors.
     pub fn mend(&self) {
         self.0.frozen.take().into_iter().flatten().for_each(|id| self.0.end(id));
+        self.0.loses_a_sync.set(false);
+        self.0.lost.take().into_iter().for_each(|id| self.0.end(id));
         self.set_latency(LATENCY);
         self.0.operation_time.set(0);
         self.set_capacity(CAPACITY);
+        self.0.neighbour.take();
         self.fail_syncs(0.0);
         self.fail_writes(0.0);
         self.mend_reads();
@@ -497,6 +531,11 @@ impl Drive {
     /// No operation ends until the drive is [mended](Self::mend).
     pub fn freeze(&self) {
         self.0.frozen.borrow_mut().get_or_insert_default();
+    }
+
+    /// The next sync of a whole file doesn't end until the drive is [mended](Self::mend), while all else goes on.
+    pub fn lose_a_sync(&self) {
+        self.0.loses_a_sync.set(true);
     }
 
     pub fn counters(&self) -> DriveCounters {
