@@ -52,6 +52,14 @@ pub enum Rule {
     IgnoreHolds,
     /// A deleted snapshot's blocks are freed once its own clones can't read them, whatever their clones can.
     IgnoreClonesOfClones,
+    /// A group's snapshot keeps nothing of its disk's ancestors while it is pending.
+    IgnorePendingSnapshots,
+    /// A clone can't be billed without its parent's checkpoint, even once it has let that parent go.
+    AskReleasedParents,
+    /// A bill compares each version of an object only with the one before it.
+    CompareOnlyNeighbours,
+    /// A mirror shrinks on trust that its sender has zeroed what is cut off.
+    TrustShrinkingSenders,
     /// A checkpoint writes a whole range of the inode from a stale image.
     StaleInodeRange,
     /// Overlapping requests don't wait for each other.

@@ -30,7 +30,7 @@ use crate::url::{Target, Url, ended_if_gone};
 use crate::{Gateway, Pin};
 
 /// A longer trim than NBD can ask for goes in pieces, so that the memory bound can hold it up between them.
-const ZEROING_MAX: u64 = 4 << 30;
+pub(crate) const ZEROING_MAX: u64 = 4 << 30;
 
 pub struct Handle {
     gateway: Rc<Gateway>,

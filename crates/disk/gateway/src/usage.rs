@@ -28,7 +28,11 @@ impl Gateway {
         let (kept, is_exact) = snapshot_blocks(meta, self, sampling).await.ok()?;
         let orphans = orphaned_blocks(meta, self, sampling).await?;
         let shared = allocation.inherited.saturating_sub_unsigned(orphans.live).max(0);
-        let bytes = |blocks: i64| (blocks.max(0) as u64).saturating_mul(BLOCK).min(meta.size);
+        // A disk may end within its last block. Any blocks beyond that, which a mirror of 0.4.0 could keep, are billed.
+        let bytes = |blocks: i64| match blocks.max(0) as u64 {
+            blocks if blocks == meta.size.div_ceil(BLOCK) => meta.size,
+            blocks => blocks.saturating_mul(BLOCK),
+        };
         Some(DiskUsage {
             own_bytes: bytes(allocation.mapped.saturating_sub(shared)),
             shared_bytes: bytes(shared),

@@ -49,7 +49,7 @@ use kelpie_types::ObjectId;
 pub use layer::{Layer, Layers};
 pub use lifecycle::Lifecycle;
 pub use meta::{Attached, LostWrite, Meta, Verdict};
-pub use mirror::{Incoming, Mirror, MirrorChange};
+pub use mirror::{Incoming, Mirror, MirrorChange, Shrink};
 pub use op::{Action, Op, Step};
 pub use orphans::{Orphans, may_have_orphans, orphaned_blocks};
 pub use page::{BLOCKS_PER_PAGE, Page, SLOTS_PER_PAGE, blocks_of_page, page_of, slot_runs};

@@ -494,9 +494,19 @@ impl Meta {
         }
     }
 
-    /// The live inode, and then those of the snapshots that haven't been deleted.
+    /// The inodes that a client can read, or may come to: the live one, and then those of the snapshots that haven't
+    /// been deleted, pending ones included. Whatever frees, pins or bills blocks goes by this.
+    ///
+    /// The rest are its [deleted snapshots](Self::deleted_snapshots), which only their clones' inodes speak for.
     pub fn readable_inodes(&self) -> impl Iterator<Item = Inode> {
-        [self.inode.clone()].into_iter().chain(self.visible_snapshots().map(|it| Inode::stored(it.root)))
+        let is_overlooked = |it: &Snapshot| it.group().is_some() && broken(Rule::IgnorePendingSnapshots);
+        let snapshots = self.snapshots.iter().filter(move |it| !it.is_hidden() && !is_overlooked(it));
+        [self.inode.clone()].into_iter().chain(snapshots.map(|it| Inode::stored(it.root)))
+    }
+
+    /// How far any of its inodes reaches. A rollback or a mirror's transfer may have left it smaller than a snapshot.
+    pub fn largest_size(&self) -> u64 {
+        self.snapshots.iter().map(|snapshot| snapshot.size).fold(self.size, u64::max)
     }
 }
 

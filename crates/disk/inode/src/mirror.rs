@@ -5,7 +5,7 @@
 //! taken. Whatever could spoil its work also ends it. So a sender that was paused, or has a rival, can't publish a mixture.
 
 use kelpie_node_api::{MirrorCommand, MirrorInfo, Refusal, check_name, check_size};
-use kelpie_types::Novelty;
+use kelpie_types::{Novelty, ObjectId};
 use serde::{Deserialize, Serialize};
 
 use crate::{Action, Meta, Snapshot};
@@ -21,6 +21,14 @@ pub struct Incoming {
     snapshot: String,
     size: u64,
     created: u64,
+}
+
+/// A mirror that is about to become smaller, as of one write.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Shrink {
+    /// What is left of it.
+    pub size: u64,
+    root: Option<ObjectId>,
 }
 
 /// The stored form of a [`MirrorCommand`].
@@ -58,6 +66,17 @@ impl Meta {
 
     pub fn is_receiving(&self, snapshot: &str) -> bool {
         matches!(&self.mirror, Some(Mirror::Receiving(incoming)) if incoming.snapshot == snapshot)
+    }
+
+    /// If the action ends a transfer by cutting the disk short. Its record frees nothing, so the writer must first trim
+    /// what lies beyond the new end.
+    pub fn shrink_by(&self, action: &Action) -> Option<Shrink> {
+        let (Some(Mirror::Receiving(incoming)), Action::Snapshot { name, .. }) = (&self.mirror, action)
+        else {
+            return None;
+        };
+        (incoming.snapshot == *name && incoming.size < self.size)
+            .then_some(Shrink { size: incoming.size, root: self.root })
     }
 
     /// Whether the action cuts off a mirror's sender. It needn't wait for that to leave, as it would for any other client.
@@ -147,7 +166,7 @@ impl Meta {
             _ => self.mirror.as_ref().map(|_| Mirror::Idle),
         };
         match (std::mem::replace(&mut self.mirror, next), action) {
-            // It shrinks only at the end, once the sender has zeroed what is to be cut off.
+            // It shrinks only at the end, once what is to be cut off has been zeroed.
             (_, Action::Mirror(MirrorChange::Receive { incoming, .. })) => {
                 self.size = self.size.max(incoming.size)
             }

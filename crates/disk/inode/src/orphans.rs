@@ -10,6 +10,7 @@
 use std::collections::BTreeMap;
 
 use futures::{StreamExt, stream};
+use kelpie_env::sabotage::{Rule, broken};
 use kelpie_env::yield_now;
 use kelpie_types::{BlockMask, DiskId, ObjectId, Position, Slot};
 
@@ -46,7 +47,9 @@ fn heirs(meta: &Meta) -> impl DoubleEndedIterator<Item = DiskId> {
 
 /// If so, its bill can change though the disk doesn't. `None` if its parent can't be read.
 pub async fn may_have_orphans(meta: &Meta, source: &impl Comparer) -> Option<bool> {
-    let Some(parent) = meta.parent else { return Some(false) };
+    // A parent that it no longer needs may have gone, log and all.
+    let parent = meta.parent.filter(|_| meta.needs_parent() || broken(Rule::AskReleasedParents));
+    let Some(parent) = parent else { return Some(false) };
     Some(heirs(&source.checkpoint(parent).await?).any(|heir| heir == meta.disk))
 }
 

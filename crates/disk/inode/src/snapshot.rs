@@ -76,6 +76,7 @@ impl Snapshot {
 }
 
 impl Meta {
+    /// Those that have a name just now. Which blocks are needed is for [`Self::readable_inodes`] to say.
     pub fn visible_snapshots(&self) -> impl DoubleEndedIterator<Item = &Snapshot> {
         self.snapshots.iter().filter(|snapshot| !snapshot.is_hidden() && snapshot.group().is_none())
     }
@@ -133,7 +134,7 @@ impl Meta {
         deleted.for_each(|snapshot| snapshot.visibility = Visibility::Hidden);
     }
 
-    /// As it would be if no clone held its deleted snapshots: with only the inodes that a client can read.
+    /// As it would be if no clone held its deleted snapshots: with only its [readable inodes](Self::readable_inodes).
     pub fn without_deleted_snapshots(mut self) -> Self {
         if self.snapshots.iter().any(Snapshot::is_hidden) {
             let deleted =

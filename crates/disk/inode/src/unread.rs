@@ -1,9 +1,10 @@
 //! Finding the blocks of a deleted snapshot that none of its clones can read.
 //!
 //! A deleted snapshot lives on for its clones, and a [`Census`] keeps all of it. But a clone only ever gives inherited
-//! blocks up: each inode that it will have, and each clone that it will get, comes from an inode that can be read now.
-//! And a deleted snapshot gets no new clone. So take any committed checkpoint of a disk, then any of each clone that its
-//! deleted snapshots are held for, and so on down. What no readable inode in those names, none ever will.
+//! blocks up: each inode that it will have, and each clone that it will get, comes from one of its present
+//! [readable inodes](Meta::readable_inodes). And a deleted snapshot gets no new clone. So take any committed checkpoint of
+//! a disk, then any of each clone that its deleted snapshots are held for, and so on down. What no readable inode in those
+//! names, none ever will.
 //!
 //! Nothing is stored, so a pass may stop anywhere, be repeated, or run beside another. Inode pages stay until their
 //! snapshot ends.

@@ -6,8 +6,9 @@
 use std::collections::BTreeMap;
 
 use futures::{StreamExt, stream};
+use kelpie_env::sabotage::{Rule, broken};
 use kelpie_env::yield_now;
-use kelpie_types::{BlockMask, DiskId, ObjectId, Slot};
+use kelpie_types::{BlockMask, DiskId, ObjectId, Pin, Slot};
 
 use crate::census::Versions;
 use crate::inode::{distinct_pages, page_numbers_of};
@@ -92,20 +93,38 @@ async fn count_in_page(
     }
     let (mut stored, mut undecided) = (0, Vec::new());
     for (object, versions) in objects {
-        let pins = versions.into_pins();
-        stored += pins[0].blocks.len();
-        for (earlier, later) in pins.iter().zip(&pins[1..]) {
-            let mut blocks = later.blocks.clone();
-            blocks.intersect(&earlier.blocks);
-            stored += later.blocks.len() - blocks.len();
-            if !blocks.is_empty() {
-                undecided.push(Undecided { object, earlier: earlier.version, later: later.version, blocks });
-            }
-        }
+        stored += count_in_object(object, &versions.into_pins(), &mut undecided);
     }
     let live = meta.inode.page(pages, number).await?;
     let own: usize = live.layers().filter(|it| it.object.disk == meta.disk).map(|it| it.blocks.len()).sum();
     Ok((stored.saturating_sub(own), undecided))
+}
+
+/// Counts each block at the first version that has it, and compares it at each later one with the last that had it.
+/// That needn't be the one before: after a rollback, the live disk gives up blocks of a version in the middle.
+fn count_in_object(object: ObjectId, pins: &[Pin], undecided: &mut Vec<Undecided>) -> usize {
+    let (mut stored, mut seen) = (0, BlockMask::default());
+    for (nth, later) in pins.iter().enumerate() {
+        let mut repeated = later.blocks.clone();
+        repeated.intersect(&seen);
+        stored += later.blocks.len() - repeated.len();
+        for earlier in pins[..nth].iter().rev() {
+            if repeated.is_empty() {
+                break;
+            }
+            let mut blocks = repeated.clone();
+            blocks.intersect(&earlier.blocks);
+            repeated.subtract(&blocks);
+            if !blocks.is_empty() {
+                undecided.push(Undecided { object, earlier: earlier.version, later: later.version, blocks });
+            }
+        }
+        if broken(Rule::CompareOnlyNeighbours) {
+            seen = BlockMask::default();
+        }
+        seen.add(&later.blocks);
+    }
+    stored
 }
 
 /// If there are more than `count`, keeps that many at random, and says how many each stands for.

@@ -101,8 +101,10 @@ impl Disk {
     pub(crate) async fn clear_away(&self, session: &Session, buried_in: &View) {
         self.gateway.logs.destroy(self.id.into()).await;
         if session.head().written {
-            // Only a rollback makes a disk smaller, and nothing records how large it was before.
-            let largest_size = (session.head().rolled_back == Position::ZERO).then(|| session.head().size);
+            // Nothing records how large it was before a rollback. A mirror shrinks only once its end has been trimmed,
+            // so only the last checkpoint's snapshots can have anything beyond that.
+            let largest_size = (session.head().rolled_back == Position::ZERO)
+                .then(|| session.head().size.max(session.base().meta.largest_size()));
             self.gateway.objects.free_disk(self.id, largest_size, buried_in).await;
         }
     }

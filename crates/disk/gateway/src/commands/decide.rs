@@ -1,7 +1,7 @@
 //! An action's verdict, from the head of the log. Nothing here waits or changes the disk.
 
 use kelpie_env::Rt;
-use kelpie_inode::{Action, Meta, Op, Verdict};
+use kelpie_inode::{Action, Meta, Op, Shrink, Verdict};
 use kelpie_node_api::Refusal;
 
 use crate::messages::Cut;
@@ -26,6 +26,8 @@ pub(super) struct Assumptions {
     pub needs_vacancy: bool,
     /// The log had nothing against it.
     pub is_due: bool,
+    /// Nothing lay beyond the end that it gives a mirror.
+    pub shrink: Option<Shrink>,
 }
 
 pub(super) struct Decision {
@@ -63,6 +65,7 @@ impl Proposal {
     pub fn needs_preparing_again(&self, assumed: Assumptions, head: &Meta, rt: &Rt) -> bool {
         assumed.ends_transfer != head.ends_transfer(&self.action)
             || (!assumed.is_due && self.vet(head, rt) == Ok(Verdict::Append))
+            || (assumed.is_due && self.objection.is_none() && assumed.shrink != head.shrink_by(&self.action))
             || (self.cut.is_none() && head.awaits_group(&self.action))
     }
 

@@ -97,10 +97,10 @@ impl Disk {
 }
 
 impl Session {
-    /// Whether the disk has been neither rolled back nor deleted since that checkpoint.
+    /// Whether the disk has been neither rolled back, cut short nor deleted since that checkpoint.
     fn descends_from(&self, checkpoint: &Meta) -> bool {
         let head = self.head();
-        head.rolled_back == checkpoint.rolled_back && !head.is_deleted()
+        head.rolled_back == checkpoint.rolled_back && head.size >= checkpoint.size && !head.is_deleted()
     }
 }
 

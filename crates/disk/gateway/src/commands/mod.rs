@@ -12,6 +12,7 @@ pub(crate) mod last_rollback;
 mod prepare;
 pub(crate) mod readers;
 pub(crate) mod remote;
+mod shrink;
 
 use std::rc::Rc;
 

@@ -87,7 +87,12 @@ impl Disk {
         if let Some(barrier) = &barrier {
             let _ = session.rt.timeout(timeouts::SNAPSHOT_BARRIER, barrier.reached()).await;
         }
+        let mut shrink = session.head().shrink_by(action);
+        if shrink.is_some() && objection.is_none() && is_due {
+            shrink = Box::pin(self.clear_beyond_end(session, action)).await?;
+        }
         session.writer.confirm().await?;
-        Ok(Prepared { assumptions: Assumptions { ends_transfer, needs_vacancy, is_due }, cut_off, barrier })
+        let assumptions = Assumptions { ends_transfer, needs_vacancy, is_due, shrink };
+        Ok(Prepared { assumptions, cut_off, barrier })
     }
 }

@@ -52,10 +52,11 @@ pub(crate) enum Standing {
     FirstAfterWaiting,
 }
 
-/// Why the writer copies blocks that the disk has already.
+/// Why the writer changes blocks that no guest has asked it to.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) enum Purpose {
     Flatten,
+    Shrink,
     /// These only go along with a guest's writes, and so mustn't keep the disk from going quiet.
     Merge,
 }

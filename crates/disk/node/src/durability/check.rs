@@ -206,8 +206,7 @@ impl Checker {
                 format!("{name}: object {object} has {}{lost}", describe(&view, &inspection))
             });
         }
-        let size = meta.snapshots.iter().map(|snapshot| snapshot.size).fold(meta.size, u64::max);
-        Ok((report, region.next(size)))
+        Ok((report, region.next(meta.largest_size())))
     }
 
     /// For a disk that can't be taken over, if that is because its list of snapshots has no copy.

@@ -200,8 +200,7 @@ impl Surveyor {
         let (mut verdict, mut next) = (Verdict::Sound, Some(Region::FIRST));
         while let Some(region) = next {
             let inventory = self.inventories.inventory(disk, &region).await?;
-            let meta = &inventory.meta;
-            next = region.next(meta.snapshots.iter().map(|it| it.size).fold(meta.size, u64::max));
+            next = region.next(inventory.meta.largest_size());
             // Each region would wait for write-back again, and without that no page is freed.
             if inventory.is_behind && next.is_some() {
                 let inventory = self.inventories.inventory(disk, &Region::ALL).await?;
