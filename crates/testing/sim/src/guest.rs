@@ -71,6 +71,17 @@ impl Server {
         Ok(Guest { server: self.clone(), handle: Rc::new(opened.expect("the node outlives the opening")?) })
     }
 
+    /// Opens it as the API's own reads and writes do. Only they reach the snapshot that a mirror is receiving.
+    ///
+    /// # Panics
+    /// If the node dies meanwhile.
+    pub async fn open_by_name(&self, name: &str) -> Result<Guest, Error> {
+        let (name, rt) = (name.to_owned(), self.process.rt());
+        let opened =
+            self.call(async move |node| Connection::new(&rt, node.open_by_name(&name).await).await).await;
+        Ok(Guest { server: self.clone(), handle: Rc::new(opened.expect("the node outlives the opening")?) })
+    }
+
     /// # Panics
     /// If the node dies meanwhile.
     pub async fn open_for_relay(&self, export: &str, relay: Relay) -> Result<Guest, Error> {

@@ -14,6 +14,7 @@ pub enum Kind {
     Drivers,
     Groups,
     Gateways,
+    Families,
 }
 
 impl Kind {
@@ -34,5 +35,6 @@ pub const SWEEP: &[(Kind, u64)] = &[
     (Kind::Drivers, 128),
     (Kind::Groups, 64),
     (Kind::Gateways, 96),
+    (Kind::Families, 64),
     (Kind::Plain, 5376),
 ];

@@ -6,6 +6,7 @@
 
 mod cluster;
 mod connection;
+mod families;
 mod guest;
 mod judge;
 mod kinds;
@@ -16,6 +17,7 @@ mod swarm;
 
 pub use cluster::{Cluster, Layout, Member, STEADY_BUSY_SHARE, Server};
 pub use connection::{Connection, follow_to_its_thread};
+pub use families::{FamilyTally, run_seed_with_families};
 pub use guest::Guest;
 pub use kinds::{Kind, SWEEP};
 pub use logging::print_logs;

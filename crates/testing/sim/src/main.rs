@@ -98,11 +98,17 @@ struct Additions {
     /// Add two to five gateway-only nodes, any number of which may be emptied or rolled back. Log devices die too.
     #[arg(long)]
     gateways: bool,
+    // Finds blocks that are freed too soon, kept for good or billed wrongly where two features meet. Off because it is a
+    // schedule of its own; the sweep has some seeds with it. Turn it on after a change to snapshots, clones, freeing or
+    // bills. See `journal/families.md`.
+    /// Instead, grow a family of disks by every command that shares blocks, and check what is stored and billed.
+    #[arg(long)]
+    families: bool,
 }
 
 impl Additions {
     fn kind(self) -> Kind {
-        let Self { fill, chores, resumes, runs, fleet, restores, drivers, groups, gateways } = self;
+        let Self { fill, chores, resumes, runs, fleet, restores, drivers, groups, gateways, families } = self;
         let flags = [
             (fill, Kind::Fill),
             (chores, Kind::Chores),
@@ -113,6 +119,7 @@ impl Additions {
             (drivers, Kind::Drivers),
             (groups, Kind::Groups),
             (gateways, Kind::Gateways),
+            (families, Kind::Families),
         ];
         flags.into_iter().find_map(|(is_given, kind)| is_given.then_some(kind)).unwrap_or(Kind::Plain)
     }

@@ -34,6 +34,12 @@ pub fn run(kind: Kind, seed: u64) {
             println!("{tally:?}");
             tally.trace
         }
+        Kind::Families => {
+            let _limit = TimeLimit::start();
+            let tally = kelpie_sim::run_seed_with_families(seed);
+            println!("{tally:?}");
+            tally.trace
+        }
     };
     println!("trace {trace:016x}, {:.2} s of CPU", cpu_seconds());
 }

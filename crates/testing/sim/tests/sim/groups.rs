@@ -19,7 +19,7 @@ const DELETE: DiskCommand = DiskCommand::Delete { with_snapshots: true };
 /// The node that is asked for the groups. It serves no guest.
 const MAKER: usize = 4;
 
-async fn group_of(cluster: &Cluster, disks: &[&'static str], name: &str) -> SnapshotGroup {
+pub async fn group_of(cluster: &Cluster, disks: &[&'static str], name: &str) -> SnapshotGroup {
     let mut snapshots = Vec::new();
     for &disk in disks {
         snapshots.push(GroupMember {
@@ -32,7 +32,7 @@ async fn group_of(cluster: &Cluster, disks: &[&'static str], name: &str) -> Snap
 }
 
 /// `None` if the node dies first.
-async fn send(cluster: &Cluster, via: usize, group: SnapshotGroup) -> Option<Result<(), Error>> {
+pub async fn send(cluster: &Cluster, via: usize, group: SnapshotGroup) -> Option<Result<(), Error>> {
     cluster.server(via).call(async move |node| node.create_snapshots(group).await).await
 }
 

@@ -20,6 +20,7 @@ mod eras;
 mod failed_writes;
 mod failover;
 mod false_losses;
+mod families;
 mod few_hosts;
 mod filling;
 mod fleet;

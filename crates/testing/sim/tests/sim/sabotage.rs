@@ -3,16 +3,17 @@
 use std::panic::{UnwindSafe, catch_unwind};
 
 use kelpie_env::sabotage::{self, Rule};
-use kelpie_sim::run_seed;
+use kelpie_sim::{run_seed, run_seed_with_families};
 use kelpie_sim_env::Machine;
 
 use crate::failover::{Mishap, take_over_from};
 use crate::snapshots::{Look, first_failure, second_failure};
-use crate::{branches, clocks, groups, lineage, many_drives, power_cuts, recovery, staging, trash};
+use crate::{branches, clocks, families, groups, lineage, many_drives, power_cuts, recovery, staging, trash};
 
 const WRONG: &str = "wrong answer";
 const UNREADABLE: &str = "unreadable";
 const MISSING: &str = "missing copies";
+const WRONG_BILL: &str = "wrong bill";
 const NEEDLESS: &str = "needless error";
 /// The rarest of these rules is caught by about one seed in twenty.
 const SEEDS: u64 = 400;
@@ -33,8 +34,13 @@ fn script_catches(rule: Rule, expected: &str, scenario: impl FnOnce() + UnwindSa
 
 #[track_caller]
 fn a_seed_catches(rule: Rule, expected: &str) {
-    let seed = (0..SEEDS).find(|&seed| complaint(rule, || _ = run_seed(seed)).contains(expected));
-    run_seed(seed.unwrap_or_else(|| panic!("no seed caught {rule:?}")));
+    a_seed_of_a_kind_catches(run_seed, rule, expected);
+}
+
+#[track_caller]
+fn a_seed_of_a_kind_catches<T>(run: fn(u64) -> T, rule: Rule, expected: &str) {
+    let seed = (0..SEEDS).find(|&seed| complaint(rule, || _ = run(seed)).contains(expected));
+    run(seed.unwrap_or_else(|| panic!("no seed caught {rule:?}")));
 }
 
 /// A test for each rule that needs no script, with what the checks must say when it is broken.
@@ -157,6 +163,48 @@ fn ignore_holds() {
 #[test]
 fn ignore_clones_of_clones() {
     script_catches(Rule::IgnoreClonesOfClones, UNREADABLE, crate::space::chain_of_deleted_ancestors);
+}
+
+#[track_caller]
+fn families_catch(rule: Rule, expected: &str, script: fn()) {
+    script_catches(rule, expected, script);
+    a_seed_of_a_kind_catches(run_seed_with_families, rule, expected);
+}
+
+#[test]
+fn ignore_pending_snapshots() {
+    script_catches(
+        Rule::IgnorePendingSnapshots,
+        UNREADABLE,
+        families::a_groups_pending_snapshot_keeps_what_its_disk_inherited,
+    );
+}
+
+#[test]
+fn ask_released_parents() {
+    families_catch(
+        Rule::AskReleasedParents,
+        WRONG_BILL,
+        families::a_flattened_clone_is_billed_once_its_parent_has_gone,
+    );
+}
+
+#[test]
+fn compare_only_neighbours() {
+    script_catches(
+        Rule::CompareOnlyNeighbours,
+        WRONG_BILL,
+        families::blocks_that_a_rollback_gives_up_between_two_snapshots_are_billed_once,
+    );
+}
+
+#[test]
+fn trust_shrinking_senders() {
+    families_catch(
+        Rule::TrustShrinkingSenders,
+        WRONG,
+        families::a_mirror_that_shrinks_keeps_nothing_beyond_its_end,
+    );
 }
 
 #[test]

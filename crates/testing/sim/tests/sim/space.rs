@@ -20,7 +20,7 @@ async fn clone(cluster: &Cluster, name: &str, parent: &str, snapshot: &str) {
 }
 
 /// Of one copy.
-async fn until_used_is_at_most(cluster: &Cluster, bytes: u64) {
+pub async fn until_used_is_at_most(cluster: &Cluster, bytes: u64) {
     let deadline = cluster.rt().now() + secs(90);
     loop {
         let used =
@@ -33,7 +33,7 @@ async fn until_used_is_at_most(cluster: &Cluster, bytes: u64) {
     }
 }
 
-async fn usages(cluster: &Cluster, usage: UsageMode) -> BTreeMap<String, DiskUsage> {
+pub async fn usages(cluster: &Cluster, usage: UsageMode) -> BTreeMap<String, DiskUsage> {
     let filter = DiskFilter { usage, ..DiskFilter::default() };
     let disks =
         cluster.server(0).call(async move |node| node.find_disks(&filter).await).await.unwrap().unwrap();
