@@ -9,6 +9,8 @@ pub const AREAS: [Range<u64>; 3] = [area(1024 - 32), area(200 * 1024), area(17_0
 pub const SIZES: [u64; 4] = [AREAS[0].start + 48, AREAS[1].start + 24, AREAS[2].start + 40, 20_000 * 1024];
 /// A root, two directories and three pages.
 const BLOCKS_PER_INODE: usize = 6;
+/// What a store counts as used includes its own maps of the blocks.
+const BLOCKS_OF_MAPS: usize = 12;
 
 const fn area(start: u64) -> Range<u64> {
     start..start + 64
@@ -116,13 +118,14 @@ impl Disk {
 }
 
 impl Family {
-    /// How many blocks one copy of everything takes: those that can be read, and at most so many of inodes.
+    /// How many blocks one copy of everything takes: those that can be read, and at most so many of inodes and maps.
     pub fn stored(&self) -> std::ops::RangeInclusive<u64> {
         let data = BTreeSet::from_iter(self.0.values().flat_map(Disk::reads)).len();
         // A deleted snapshot's inode stays for as long as its clones need it.
         let held = self.0.values().flat_map(|disk| &disk.descent).map(|&(snapshot, _)| snapshot);
         let named: usize = self.0.values().map(|disk| 1 + disk.snapshots.len()).sum();
-        data as u64..=(data + BLOCKS_PER_INODE * (named + BTreeSet::from_iter(held).len())) as u64
+        data as u64
+            ..=(data + BLOCKS_OF_MAPS + BLOCKS_PER_INODE * (named + BTreeSet::from_iter(held).len())) as u64
     }
 
     /// Each block is billed to the first disk that can read it.
