@@ -821,5 +821,18 @@ Each bug that isn't fixed is among the [known issues](../../docs/known-issues.md
 | [4140](4140-busy-device-fails-as-it-grows.md) | a busy device's requests fail as it grows | fixed |
 | [4160](4160-probation-puts-a-well-host-out.md) | a host that is well again is kept down until it goes out, and two more failures then stop five hosts | **open** |
 | [4180](4180-repair-crawls-when-every-host-is-starved.md) | repair crawls when every host is short of CPU | **open** |
+| [4200](4200-torn-frame-revives-an-old-lap.md) | after a power cut, a block reads as an old version of itself, or as another disk's | fixed |
+| [4201](4201-sector-misplaced-within-a-lap.md) | a sector that a drive misplaces within one lap of a keeper's file can pass for a record's | **open** |
+| [4202](4202-crafted-versions-share-both-checksums.md) | versions of a block that are made to share both checksums can pass for each other | **open** |
+| [4203](4203-store-grows-twice-at-once.md) | when space comes back to a nearly full drive, the store gives the same pages to two blocks | fixed |
+| [4204](4204-last-drive-fails-under-health-ok.md) | a node's only drive hangs, or fails every read, and health stays `ok` | fixed |
+| [4205](4205-busy-hosts-are-marked-down.md) | hosts take their busy drives for hung, and are marked down over and over | fixed |
+| [4206](4206-busy-drives-are-called-stalled.md) | drives that are busy with reads are taken out of service as hung | fixed |
+| [4207](4207-idle-log-device-dies-under-health-ok.md) | health stays `ok` for over 20 s after an idle node's log device dies or hangs | fixed |
+| [4208](4208-removed-drive-takes-a-copy.md) | `drive remove` can take a copy away with a drained drive | fixed |
+| [4209](4209-three-drives-destroy-one-last-write.md) | if three drives each destroy the same last write in a power cut, the disk goes on without it | **open** |
+| [4400](4400-reads-fail-while-data-moves.md) | reads fail while data is moving to new hosts | fixed |
+| [4401](4401-slow-drive-fails-a-moved-disks-reads.md) | one slow drive fails the reads of a disk that has just moved | fixed |
+| [4402](4402-read-waits-for-a-hung-drive-beside-pieces.md) | a read waits 6 s for one hung drive, though well hosts have every block | fixed |
 
 <!-- End of the list. -->
