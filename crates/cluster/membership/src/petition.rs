@@ -89,7 +89,9 @@ impl Node {
     fn may_be_up(&self, ledger: &Ledger) -> bool {
         let findings = self.findings.borrow();
         let is_up = ledger.is_up(self.identity.node);
-        findings.well_heard && (is_up || self.probation.borrow().is_served(ledger, findings.prompt_beats))
+        let is_served =
+            || self.probation.borrow().is_served(ledger, findings.prompt_beats, self.config.repair_after);
+        findings.well_heard && (is_up || is_served())
     }
 
     fn must_outrun_rival(&self, ledger: &Ledger) -> bool {

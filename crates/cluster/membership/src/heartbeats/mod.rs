@@ -30,6 +30,10 @@ const INTERVAL: Duration = Duration::from_millis(500);
 const LATE: Duration = Duration::from_millis(750);
 const HINTS_QUEUED: usize = 4;
 
+pub(crate) fn beats_in(time: Duration) -> u64 {
+    time.div_duration_f32(INTERVAL) as u64
+}
+
 /// What the heartbeats saw, sent to the main thread at every beat.
 #[derive(Clone, Default)]
 pub struct Findings {
@@ -41,7 +45,7 @@ pub struct Findings {
     pub busy: Vec<NodeId>,
     /// At least half of the neighbours answer, as soon as this node expects them to.
     pub well_heard: bool,
-    /// For how many beats in a row they have done that promptly, and this node hasn't been late itself.
+    /// For how many beats they have done that promptly, since the last lapse that was long enough to mark it down.
     pub prompt_beats: u64,
     /// Nobody answers.
     pub deaf: bool,
@@ -72,7 +76,7 @@ pub struct Beats {
 impl Beats {
     /// `slack` is how much longer than usual this node's calls now wait.
     pub async fn next(&mut self, slack: Duration) -> Option<Findings> {
-        self.slack_beats.store(slack.div_duration_f32(INTERVAL) as u64, Relaxed);
+        self.slack_beats.store(beats_in(slack), Relaxed);
         self.findings.recv().await
     }
 }
@@ -132,7 +136,7 @@ impl Heartbeats {
             let input = race(next_plan().map(Event::Plan), socket.receive().map(Event::Datagram));
             match race((&mut timer).map(|()| Event::Beat), input).await {
                 Event::Beat => {
-                    watcher.beat(rt.now() - due > LATE);
+                    watcher.beat(rt.now() - due);
                     due = rt.now() + INTERVAL;
                     timer = rt.sleep_until(due);
                 }

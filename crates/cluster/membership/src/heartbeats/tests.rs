@@ -33,7 +33,7 @@ impl Rig {
         let plan = Plan::new(&Ledger::sample(3, 1), identity.node, &kelpie_sim_env::World::new(1).rt());
         let tap = Rc::new(Tap::default());
         let mut watcher = Watcher::new(link, tap.clone(), plan);
-        watcher.beat(false);
+        watcher.beat(Duration::ZERO);
         Self { watcher, tap, inbox }
     }
 
@@ -51,7 +51,7 @@ impl Rig {
 
     fn beat(&mut self, late: bool) -> Vec<NodeId> {
         let _ = self.inbox.findings.findings.try_recv();
-        self.watcher.beat(late);
+        self.watcher.beat(if late { 2 * LATE } else { Duration::ZERO });
         self.inbox.findings.findings.try_recv().expect("every beat has findings").suspects
     }
 }
@@ -89,7 +89,7 @@ fn a_slow_or_deaf_watcher_accuses_nobody() {
 #[test]
 fn a_node_whose_main_thread_is_stuck_stops_answering() {
     let (mut watcher, mut stuck) = (Rig::new(0, 1), Rig::new(1, 2));
-    (0..BEATS_STUCK).for_each(|_| stuck.watcher.beat(false));
+    (0..BEATS_STUCK).for_each(|_| stuck.watcher.beat(Duration::ZERO));
     assert!(watcher.exchange(&mut [&mut stuck]).is_empty());
     stuck.beat(false);
     watcher.beat(false);
@@ -102,7 +102,7 @@ fn a_node_whose_main_thread_works_through_a_long_queue_goes_on_answering() {
     let (mut watcher, mut busy) = (Rig::new(0, 1), Rig::new(1, 2));
     for _ in 0..2 * BEATS_STUCK {
         busy.inbox.has_worked.store(true, Relaxed);
-        busy.watcher.beat(false);
+        busy.watcher.beat(Duration::ZERO);
     }
     assert!(!watcher.exchange(&mut [&mut busy]).is_empty());
 }

@@ -3,13 +3,14 @@
 use std::collections::BTreeMap;
 use std::rc::Rc;
 use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
 
 use kelpie_env::{Address, Datagrams};
 use kelpie_types::{ClusterId, EpochId, EraId, Life, Lineage, NodeId, codec};
 use serde::{Deserialize, Serialize};
 
 use super::plan::{Peer, Plan};
-use super::{Findings, Heartbeats, Hint};
+use super::{Findings, Heartbeats, Hint, LATE, beats_in};
 use crate::ledger::Stamp;
 
 /// A neighbour is suspected after this many beats in a row with no new answer.
@@ -73,6 +74,8 @@ pub(super) struct Watcher {
     /// For how many beats in a row nobody has answered.
     beats_deaf: u64,
     prompt_beats: u64,
+    /// For how many beats its neighbours may now have been without an answer that they would count.
+    lapse: u64,
     watches: BTreeMap<NodeId, Watch>,
     /// The beat in which each recent sender was last heard.
     senders: BTreeMap<NodeId, u64>,
@@ -90,6 +93,7 @@ impl Watcher {
             busy_until: 0,
             beats_deaf: 0,
             prompt_beats: 0,
+            lapse: 0,
             watches: BTreeMap::new(),
             senders: BTreeMap::new(),
             rival: None,
@@ -154,8 +158,9 @@ impl Watcher {
         }
     }
 
-    /// Reports on the pings so far, and sends the next. After a `late` beat no miss so far counts.
-    pub fn beat(&mut self, late: bool) {
+    /// Reports on the pings so far, and sends the next. After a late beat no miss so far counts.
+    pub fn beat(&mut self, lateness: Duration) {
+        let late = lateness > LATE;
         let Plan { neighbours, witnesses, strays, .. } = &self.plan;
         let heard = self.count_heard(neighbours);
         // With a single neighbour there may be nobody else to hear.
@@ -167,8 +172,17 @@ impl Watcher {
             // The fault is probably here. When it ends, the others need time to be heard again.
             self.watches.values_mut().for_each(|watch| watch.excused = self.beat);
         }
-        let is_prompt = !late && 2 * self.count_prompt(neighbours) >= neighbours.len();
-        self.prompt_beats = if is_prompt { self.prompt_beats + 1 } else { 0 };
+        if late {
+            self.lapse += 1 + beats_in(lateness);
+        } else if 2 * self.count_prompt(neighbours) < neighbours.len() {
+            self.lapse = (self.lapse + 1).max(BEATS_PROMPT);
+        } else {
+            (self.lapse, self.prompt_beats) = (0, self.prompt_beats + 1);
+        }
+        // A hiccup that would mark no node down keeps none down.
+        if self.lapse >= MISSES_SUSPECT {
+            self.prompt_beats = 0;
+        }
         self.senders.retain(|_, beat| self.beat - *beat < MISSES_HEARD);
         let findings = Findings {
             running: self.senders.keys().copied().collect(),

@@ -188,12 +188,17 @@ fn a_slow_host_with_quick_moments_soon_stays_down() {
     assert!(epochs.iter().all(|count| (3..=6).contains(count)), "{epochs:?}");
 }
 
-/// Pauses a node until it is down, and gives how long it then takes to be up.
-fn fall_and_return(cluster: &Cluster, node: usize) -> Duration {
+/// Pauses a node until it is down.
+fn fall(cluster: &Cluster, node: usize) {
     let process = cluster.machine(node).process().expect("it runs");
     process.pause();
     cluster.settle(secs(5));
     process.resume();
+}
+
+/// Gives how long it then takes to be up.
+fn fall_and_return(cluster: &Cluster, node: usize) -> Duration {
+    fall(cluster, node);
     cluster.settle(secs(65))
 }
 
@@ -218,4 +223,41 @@ fn a_node_that_keeps_falling_is_up_at_once_when_hosts_are_short() {
     process.resume();
     cluster.machine(3).kill();
     cluster.settle(secs(6));
+}
+
+/// Bug 4160.
+#[test]
+fn a_node_that_keeps_falling_is_up_at_once_unless_five_other_hosts_are() {
+    let cluster = Cluster::formed(1, 5);
+    let waits = [(); 3].map(|()| fall_and_return(&cluster, 4).as_secs());
+    assert!(waits.iter().all(|&wait| wait < 2), "{waits:?}");
+}
+
+/// Bug 4160.
+#[test]
+fn a_node_that_is_well_again_is_not_kept_down_until_it_goes_out() {
+    let mut cluster = Cluster::new(1, 8, 1);
+    cluster.hosts.iter_mut().for_each(|host| host.config.repair_after = secs(8));
+    cluster.start_all();
+    cluster.settle(secs(10));
+    (0..2).for_each(|_| _ = fall_and_return(&cluster, 4));
+    fall(&cluster, 4);
+    cluster.until(secs(65), |cluster| cluster.state(4) != Some(State::Down));
+    assert_eq!(cluster.state(4), Some(State::Up));
+}
+
+/// Bug 4282.
+#[test]
+fn hiccups_that_would_mark_no_node_down_keep_none_down() {
+    let cluster = Cluster::formed(1, 8);
+    (0..3).for_each(|_| _ = fall_and_return(&cluster, 4));
+    fall(&cluster, 4);
+    let process = cluster.machine(4).process().expect("it runs");
+    for _ in 0..3 {
+        cluster.run_for(secs(15));
+        process.pause();
+        cluster.run_for(Duration::from_millis(1500));
+        process.resume();
+    }
+    assert_eq!(cluster.state(4), Some(State::Up));
 }
