@@ -7,6 +7,9 @@
 //!
 //! A restored host has a new incarnation. Its holder takes changes only from the epoch on that lists it, and a writer
 //! is confirmed by its keepers in each epoch before it sends any. Restored keepers confirm nobody.
+//!
+//! That epoch is only a way to know that the confirmation came after the holder's start, and the voters may wait for days
+//! while disks are served. So a writer may instead ask for the incarnation, be confirmed, and then name it in its changes.
 
 use std::cell::{Cell, RefCell};
 use std::collections::BTreeMap;
@@ -29,6 +32,10 @@ pub(crate) struct UnderWay<'a>(&'a Fence, u64);
 impl Fence {
     pub fn set_incarnation(&self, incarnation: Incarnation) {
         self.incarnation.set(Some(incarnation));
+    }
+
+    pub fn incarnation(&self) -> Option<Incarnation> {
+        self.incarnation.get()
     }
 
     pub fn is_listed(&self, peers: &Peers) -> bool {

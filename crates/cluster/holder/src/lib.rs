@@ -195,6 +195,8 @@ impl Holder {
         peers.serve_once_ready(&holder, is_ready, Self::read_runs);
         peers.serve_once_ready(&holder, is_ready, Self::stage_runs);
         peers.serve_once_ready(&holder, is_ready, Self::merge);
+        peers.serve_once_ready(&holder, is_ready, Self::merge_into);
+        peers.serve_once_ready(&holder, is_ready, Self::ask_if_unlisted);
         peers.serve_once_ready(&holder, is_ready, Self::stage);
         peers.serve_once_ready(&holder, is_ready, Self::probe_store);
         peers.serve_once_ready(&holder, is_ready, Self::free);
@@ -212,7 +214,7 @@ impl Holder {
         holder
     }
 
-    /// It takes write-back only once an epoch lists this, which is its node's keeper's.
+    /// It takes write-back only from writers that were confirmed after this, its node's keeper's, had begun.
     pub fn set_incarnation(&self, incarnation: Incarnation) {
         self.fence.set_incarnation(incarnation);
     }

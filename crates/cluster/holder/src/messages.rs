@@ -9,8 +9,8 @@ use kelpie_env::sabotage::{Rule, broken};
 use kelpie_peers::{Call, Handling, Kind};
 use kelpie_store::{CopyDamage, CopyInfo, Evidence, ReadError, Space};
 use kelpie_types::{
-    BLOCKS_PER_OBJECT, Block, BlockData, BlockMask, BlockRun, BlockRuns, Change, Coverage, DiskId, NodeId,
-    ObjectId, Partition, Pin, Position, Slot,
+    BLOCKS_PER_OBJECT, Block, BlockData, BlockMask, BlockRun, BlockRuns, Change, Coverage, DiskId,
+    Incarnation, NodeId, ObjectId, Partition, Pin, Position, Slot,
 };
 use serde::{Deserialize, Serialize};
 
@@ -95,6 +95,16 @@ pub(crate) struct Merge {
     pub space: Space,
 }
 call!(Merge -> Result<(), NotStored>, Lane::Bulk);
+
+/// Asks for a holder's incarnation, if it refuses write-back because no epoch lists that. Releases before 0.4.1 reject it.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct AskIfUnlisted;
+call!(AskIfUnlisted -> Option<Incarnation>, Lane::Control);
+
+/// Write-back from a writer that its keepers have confirmed since the holder told it of this incarnation.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct MergeInto(pub Incarnation, pub Merge);
+call!(MergeInto -> Result<(), NotStored>, Lane::Bulk);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) enum NotStored {

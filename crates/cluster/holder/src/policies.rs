@@ -27,7 +27,8 @@ pub(crate) const HINT: Once = Once(Duration::from_secs(1));
 pub(crate) const MENDING: Once = Once(Duration::from_secs(3));
 
 policy!(Dispute, Free, Inspect, LacksBlocks, ListPieces, ListSlot, Missed, Outrun, Resend, Unwritten => FOREGROUND);
-policy!(Export, FindDamage, Merge => BACKGROUND);
+policy!(AskIfUnlisted => FOREGROUND);
+policy!(Export, FindDamage, Merge, MergeInto => BACKGROUND);
 policy!(Compare, Fetch, Offer, Reconcile => REPAIR);
 policy!(Verify => CHECK);
 // A holder that is late with `Unchanged` is passed over for the next.

@@ -8,11 +8,11 @@ use kelpie_drives::Presence;
 use kelpie_env::{Instant, yield_now};
 use kelpie_peers::{Call, ProbeStore};
 use kelpie_store::{CopyDamage, ReadError, Space, WriteError};
-use kelpie_types::{BlockMask, COPIES, Coverage, DiskId, NodeId, ObjectId, Position, Slot};
+use kelpie_types::{BlockMask, COPIES, Coverage, DiskId, Incarnation, NodeId, ObjectId, Position, Slot};
 
 use crate::messages::{
-    Doubt, FindDamage, Free, Garbage, Inspect, Inspected, ListPieces, ListSlot, Merge, Missed, NotStored,
-    Outrun, Read, ReadRuns, Stage, StageRuns, Unchanged, Unwritten, Wanted,
+    AskIfUnlisted, Doubt, FindDamage, Free, Garbage, Inspect, Inspected, ListPieces, ListSlot, Merge,
+    MergeInto, Missed, NotStored, Outrun, Read, ReadRuns, Stage, StageRuns, Unchanged, Unwritten, Wanted,
 };
 use crate::recovery::Cause;
 use crate::{Holder, STAGING_NODES};
@@ -65,11 +65,34 @@ impl Holder {
     }
 
     pub(crate) async fn merge(self: Rc<Self>, from: NodeId, merge: Merge) -> Result<(), NotStored> {
+        self.merge_unless_fenced(from, merge, None).await
+    }
+
+    pub(crate) async fn merge_into(
+        self: Rc<Self>,
+        from: NodeId,
+        MergeInto(incarnation, merge): MergeInto,
+    ) -> Result<(), NotStored> {
+        self.merge_unless_fenced(from, merge, Some(incarnation)).await
+    }
+
+    pub(crate) async fn ask_if_unlisted(self: Rc<Self>, _: NodeId, _: AskIfUnlisted) -> Option<Incarnation> {
+        self.fence.incarnation().filter(|_| !self.fence.is_listed(&self.peers))
+    }
+
+    /// The writer was confirmed after it had heard of the `named` incarnation.
+    async fn merge_unless_fenced(
+        &self,
+        from: NodeId,
+        merge: Merge,
+        named: Option<Incarnation>,
+    ) -> Result<(), NotStored> {
         let disks = merge.changes.iter().map(|change| change.object.disk);
         if self.is_older(from) && !Box::pin(self.older_writers.may_change(disks)).await {
             return Err(NotStored::TryAgain);
         }
-        if !self.fence.is_listed(&self.peers) || self.peers.is_fenced_off(merge.epoch) {
+        let is_named = named.is_some() && named == self.fence.incarnation();
+        if !(is_named || self.fence.is_listed(&self.peers)) || self.peers.is_fenced_off(merge.epoch) {
             return Err(NotStored::TryAgain);
         }
         let _under_way = self.fence.begin(self.peers.view().losses_accepted);

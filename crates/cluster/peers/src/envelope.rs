@@ -36,6 +36,8 @@ pub enum Kind {
 
     Read = 30,
     Merge = 31,
+    MergeInto = 146,
+    AskIfUnlisted = 147,
     Free = 32,
     Doubt = 33,
     Compare = 34,
@@ -112,6 +114,7 @@ impl Kind {
             Self::AskWithEnd => Self::Ask,
             Self::StageRuns => Self::Stage,
             Self::ReadRuns => Self::Read,
+            Self::MergeInto => Self::Merge,
             other => other,
         }
     }

@@ -187,7 +187,8 @@ impl Peers {
         if !view.lineage(header.epoch).is_same_history() {
             return Err(Obstacle::UnknownEra(header.epoch));
         }
-        let replaces_blocks = [Kind::Merge as u8, Kind::Free as u8].contains(&header.kind);
+        let replaces_blocks =
+            [Kind::Merge as u8, Kind::MergeInto as u8, Kind::Free as u8].contains(&header.kind);
         if self.0.membership.is_contested()
             || self.holds_up(header.kind)
             || self.is_unsafe_request(header.kind, header.epoch.number)

@@ -150,10 +150,15 @@ impl Session {
             if self.confirmed_in.get() == view.number || kelpie_log::acts_as_older(peers) {
                 return view;
             }
-            match self.writer.confirm().await {
-                Ok(()) => self.confirmed_in.update(|number| number.max(view.number)),
-                Err(Deposed) => std::future::pending().await,
-            }
+            self.until_confirmed().await;
+            self.confirmed_in.update(|number| number.max(view.number));
+        }
+    }
+
+    /// Has the keepers confirm this writer now. If it is deposed, this never returns.
+    pub async fn until_confirmed(&self) {
+        if self.writer.confirm().await.is_err() {
+            std::future::pending().await
         }
     }
 

@@ -9,6 +9,8 @@
 //! Its node's keeper has an undone checkpoint, by which the holder's audit would free a restored block:
 //! `Logs::read_mark` and `Keeper::rule_out_restore`. The holder's anchor may have missed the restore.
 //!
+//! While the voters wait, no epoch lists a rebooted holder. A writer may then ask it for its incarnation, and name that.
+//!
 //! A survivor of 0.3.0 is confirmed in no epoch, and its keeper asks the others only once. So the holder must ask them
 //! itself: `holder/src/older_writers.rs`.
 
@@ -25,6 +27,10 @@ pub enum Rule {
     RefuseWhileUnlisted,
     /// Nor then any that names an earlier epoch.
     RefuseEarlierEpochs,
+    /// An unlisted holder takes a change that names its incarnation, and no earlier one.
+    NamePresentIncarnation,
+    /// A writer names one only if it has been confirmed since it heard of it.
+    ConfirmAfterAsking,
     /// A newcomer is briefed only once the old seats have stored the move.
     BriefAfterOldSet,
     /// A keeper that has rebooted erases its log only once the writer's old seats have answered.
@@ -54,6 +60,8 @@ pub const SUITE: Suite<Survivor, Rule> = Suite {
         (Rule::ConfirmInEachEpoch, Survivor::Current),
         (Rule::RefuseWhileUnlisted, Survivor::Current),
         (Rule::RefuseEarlierEpochs, Survivor::Current),
+        (Rule::NamePresentIncarnation, Survivor::Current),
+        (Rule::ConfirmAfterAsking, Survivor::Current),
         (Rule::BriefAfterOldSet, Survivor::Current),
         (Rule::HearOldSetBeforeErasing, Survivor::Current),
         (Rule::KeeperAsks, Survivor::Current),
@@ -89,6 +97,12 @@ struct State {
     confirmed_in: Option<u8>,
     /// A bit for each epoch that some change on its way names.
     in_flight: u8,
+    /// Which of the holder's incarnations the writer has heard of, and whether it has been confirmed since.
+    heard_of: Option<(Named, bool)>,
+    /// Whether a change that names such a one is on its way.
+    names_present: bool,
+    names_earlier: bool,
+    is_stored_while_unlisted: bool,
     is_restored: bool,
     has_rebooted: bool,
     /// The first epoch that has the holder's present incarnation.
@@ -113,7 +127,19 @@ struct State {
     has_holder_heard: bool,
 }
 
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+enum Named {
+    Present,
+    Earlier,
+}
+
 impl State {
+    fn reboot_holder(&mut self) {
+        (self.listed_in, self.has_holder_heard) = (None, false);
+        self.heard_of = self.heard_of.map(|(_, is_confirmed)| (Named::Earlier, is_confirmed));
+        self.names_earlier |= std::mem::take(&mut self.names_present);
+    }
+
     fn is_writer_in_new_era(&self) -> bool {
         self.era_begins_in.is_some_and(|first| self.writer_s_epoch >= first)
     }
@@ -131,6 +157,9 @@ enum Action {
     Confirm,
     Send,
     Arrive(u8),
+    AskIfUnlisted,
+    SendNaming,
+    ArriveNaming(Named),
     Install,
     StoreMove,
     Brief,
@@ -178,6 +207,10 @@ impl Model for LateWriters {
         actions.extend([Action::Confirm, Action::HearPeers].into_iter().filter(|_| !state.is_restored));
         actions.extend((self.is_older && !state.is_restored).then_some(Action::HolderHears));
         actions.push(Action::Audit);
+        actions.extend((!self.is_older && state.listed_in.is_none()).then_some(Action::AskIfUnlisted));
+        actions.push(Action::SendNaming);
+        actions.extend(state.names_present.then_some(Action::ArriveNaming(Named::Present)));
+        actions.extend(state.names_earlier.then_some(Action::ArriveNaming(Named::Earlier)));
         actions.extend((0..=EPOCHS).filter(|epoch| state.in_flight >> epoch & 1 == 1).map(Action::Arrive));
     }
 
@@ -191,7 +224,24 @@ impl Model for LateWriters {
                 state.era_begins_in = state.era_begins_in.or(state.listed_in.filter(|_| state.is_restored));
             }
             Action::Learn => state.writer_s_epoch = state.newest_epoch,
-            Action::Confirm => state.confirmed_in = Some(state.writer_s_epoch),
+            Action::Confirm => {
+                state.confirmed_in = Some(state.writer_s_epoch);
+                state.heard_of = state.heard_of.map(|(named, _)| (named, true));
+            }
+            Action::AskIfUnlisted => state.heard_of = Some((Named::Present, false)),
+            Action::SendNaming => {
+                let (named, is_confirmed) = state.heard_of?;
+                self.require(Rule::ConfirmAfterAsking, is_confirmed)?;
+                // A listed holder judges it as it does any other.
+                state.in_flight |= 1 << state.confirmed_in.filter(|&it| it == state.writer_s_epoch)?;
+                state.names_present |= named == Named::Present;
+                state.names_earlier |= named == Named::Earlier;
+            }
+            Action::ArriveNaming(named) => {
+                self.require(Rule::NamePresentIncarnation, named == Named::Present)?;
+                state.is_overwritten |= state.is_restored;
+                state.is_stored_while_unlisted |= state.listed_in.is_none();
+            }
             Action::Send => {
                 let is_confirmed = state.confirmed_in == Some(state.writer_s_epoch);
                 self.require(Rule::ConfirmInEachEpoch, is_confirmed || self.is_older)?;
@@ -214,7 +264,8 @@ impl Model for LateWriters {
                 state.is_overwritten |= state.is_restored;
             }
             Action::Reboot => {
-                (state.has_rebooted, state.listed_in, state.has_holder_heard) = (true, None, false)
+                state.has_rebooted = true;
+                state.reboot_holder();
             }
             Action::GoBack => state.take_keeper_back(),
             Action::HearOldSet => state.has_heard_old_set = true,
@@ -238,7 +289,8 @@ impl Model for LateWriters {
                 state.has_freed_after_reboot |= state.has_rebooted;
             }
             Action::Restore => {
-                (state.is_restored, state.listed_in, state.has_holder_heard) = (true, None, false);
+                state.is_restored = true;
+                state.reboot_holder();
                 state.take_keeper_back();
             }
         }
@@ -250,6 +302,9 @@ impl Model for LateWriters {
             Property::always("no restored block is replaced", |_, state: &State| !state.is_overwritten),
             Property::sometimes("a rebooted holder takes write-back", |_, state: &State| {
                 state.is_stored_after_reboot
+            }),
+            Property::sometimes("it does so before an epoch lists it", |model: &Self, state: &State| {
+                model.is_older || state.is_stored_while_unlisted
             }),
             Property::sometimes("a rebooted holder frees garbage", |_, state: &State| {
                 state.has_freed_after_reboot

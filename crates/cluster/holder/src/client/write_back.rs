@@ -12,13 +12,13 @@ use kelpie_env::{Instant, Pacer, Rt, YieldBudget, race};
 use kelpie_epoch::{Nodes, View};
 use kelpie_peers::{Call, Once, Permit, Transfer, Untimed};
 use kelpie_store::Space;
-use kelpie_types::{COPIES, Change, DiskId, NodeId, Partition};
+use kelpie_types::{COPIES, Change, DiskId, Incarnation, NodeId, Partition};
 use tokio::sync::Mutex;
 
 use super::staged::by_reference;
 use super::{Objects, Stagings};
 use crate::NEAR_NODES;
-use crate::messages::{Doubt, Merge, NotStored};
+use crate::messages::{AskIfUnlisted, Doubt, Merge, MergeInto, NotStored};
 
 const MESSAGES_PER_NODE: usize = 8;
 /// A holder that answers nothing at all for this long is passed over, if somebody is waiting.
@@ -126,6 +126,8 @@ struct Detour {
     avoided: Vec<NodeId>,
     /// They are late, so they are asked only if nobody else can take a change, and are then waited for.
     passed_over: Vec<NodeId>,
+    /// The incarnations of those that no epoch lists yet. The writer has been confirmed since it heard of each.
+    unlisted: BTreeMap<NodeId, Incarnation>,
 }
 
 /// Why a node didn't store all that it was sent.
@@ -152,12 +154,14 @@ struct Round<'a> {
 impl Objects {
     /// Returns when every change is durable on three hosts, however long that takes.
     ///
-    /// `confirmed_view` gives the present epoch, once the keepers have confirmed the writer in it.
+    /// `confirmed_view` gives the present epoch, once the keepers have confirmed the writer in it. `confirm` has
+    /// them do so now. Neither returns if they don't.
     pub async fn store(
         &self,
         changes: &[Rc<Change>],
         terms: &Terms<'_>,
         confirmed_view: impl AsyncFn() -> Rc<View>,
+        confirm: impl AsyncFn(),
     ) -> Result<(), StoreError> {
         let (mut all, mut budget) = (Vec::with_capacity(changes.len()), YieldBudget::default());
         for change in changes {
@@ -196,7 +200,7 @@ impl Objects {
             (terms.on_progress)((done.get() as f64 / weight).min(1.0));
         };
         loop {
-            // After a power cut every holder says so until an epoch lists its reboot, and every disk would ask them all.
+            // After a power cut every holder of 0.4.0 says so until an epoch lists its reboot, and every disk would ask them all.
             let is_held_back = deferred_rounds >= DEFERRED_ROUNDS_MAX && !detour.avoided.is_empty();
             if is_held_back {
                 self.peers.rt().sleep(PAUSE).await;
@@ -236,19 +240,43 @@ impl Objects {
             let outcomes = join_all(by_node.iter().map(|(&node, batch)| round.send(node, batch))).await;
             let is_deferred = outcomes.iter().all(|it| *it == Err(Failure::Refused(NotStored::TryAgain)));
             deferred_rounds = if is_deferred { deferred_rounds.saturating_add(1) } else { 0 };
-            for (&node, outcome) in by_node.keys().zip(outcomes) {
+            let outcomes = Vec::from_iter(by_node.into_keys().zip(outcomes));
+            let unlisted = Box::pin(self.find_unlisted(&outcomes, &detour)).await;
+            if !unlisted.is_empty() {
+                confirm().await;
+                deferred_rounds = 0;
+            }
+            for (node, outcome) in outcomes.into_iter().filter(|(node, _)| !unlisted.contains_key(node)) {
                 full |= outcome == Err(Failure::Refused(NotStored::Full));
                 match outcome {
                     Ok(()) => {}
                     Err(Failure::Late) => detour.passed_over.push(node),
-                    Err(Failure::Refused(_) | Failure::Unanswered) => detour.avoided.push(node),
+                    Err(Failure::Refused(_)) => detour.avoided.push(node),
+                    Err(Failure::Unanswered) => {
+                        // It may have gone back to a release that knows only the plain message.
+                        detour.unlisted.remove(&node);
+                        detour.avoided.push(node);
+                    }
                 }
             }
+            detour.unlisted.extend(unlisted);
         }
         if irregular {
             self.warn_of_gaps(&all);
         }
         Ok(())
+    }
+
+    /// Those of the nodes that said to try again which have an incarnation that neither an epoch nor `detour` has.
+    async fn find_unlisted(
+        &self,
+        outcomes: &[(NodeId, Result<(), Failure>)],
+        detour: &Detour,
+    ) -> BTreeMap<NodeId, Incarnation> {
+        let deferring = outcomes.iter().filter(|(_, it)| *it == Err(Failure::Refused(NotStored::TryAgain)));
+        let ask = async |node| Some((node, self.peers.call(node, AskIfUnlisted).await.ok()??));
+        let found = join_all(deferring.map(|&(node, _)| ask(node))).await.into_iter().flatten();
+        found.filter(|(node, incarnation)| detour.unlisted.get(node) != Some(incarnation)).collect()
     }
 
     fn is_silent(&self, node: NodeId, terms: &Terms) -> bool {
@@ -342,7 +370,14 @@ impl Round<'_> {
         let room = Cell::new(Some(self.room_for(changes[0].object.disk, weight).await));
         let (rt, began, leisurely) = (peers.rt(), peers.rt().now(), 3 * self.patience);
         let merge = Merge { epoch: self.epoch, changes, space: terms.space };
-        let stored = peers.call(node, merge.with(Untimed(leisurely.max(MERGE_TIMEOUT_MIN)))).map(|reply| {
+        let limit = leisurely.max(MERGE_TIMEOUT_MIN);
+        let call = match self.detour.unlisted.get(&node) {
+            Some(&its) => {
+                Box::pin(peers.call(node, MergeInto(its, merge).with(Untimed(limit)))).left_future()
+            }
+            None => peers.call(node, merge.with(Untimed(limit))).right_future(),
+        };
+        let stored = call.map(|reply| {
             reply.map_err(|_| Failure::Unanswered)?.map_err(Failure::Refused)?;
             stores.note_merged(node, began);
             match room.take() {
@@ -439,7 +474,7 @@ async fn assign<'a>(
 
 /// The next `missing` nodes in placement order that are worth trying, on hosts that lack the change.
 fn targets(view: &View, partition: Partition, stored: &[NodeId], detour: &Detour, missing: usize) -> Nodes {
-    let Detour { avoided, passed_over } = detour;
+    let Detour { avoided, passed_over, .. } = detour;
     // Hundreds may be silent after a power cut, and most of those are far down this partition's order.
     let count_max = COPIES + avoided.len() + passed_over.len();
     let mut count = count_max.min(NEAR_NODES);

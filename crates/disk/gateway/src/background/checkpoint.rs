@@ -215,7 +215,12 @@ impl Session {
             on_progress: &|progress| self.change(|state| state.note_progress(progress)),
         };
         let confirmed_view = async || self.confirmed_view(&gateway.peers).await;
-        if gateway.objects.store(&changes, &terms, confirmed_view).await.is_ok() {
+        if gateway
+            .objects
+            .store(&changes, &terms, confirmed_view, async || self.until_confirmed().await)
+            .await
+            .is_ok()
+        {
             self.change(DiskState::note_stored);
             return Some(folded);
         }

@@ -672,3 +672,26 @@ fn a_disk_bears_one_loss_after_a_resume_that_was_cut_short() {
     let mut delays = (1..40).map(|step| step * Duration::from_millis(200));
     assert!(!delays.any(waits_after_an_interrupted_resume), "one loss takes `accept-loss`");
 }
+
+/// Bug 4283. One host of ten is within the tenth, so the logs that it doesn't keep are taken over.
+#[test]
+fn a_disk_that_opens_while_the_voters_wait_takes_more_writes_than_its_gateway_has_memory() {
+    Cluster::simulate(0, Layout::of(10), async |cluster| {
+        execute(&cluster, "disk", DiskCommand::Create { size: SIZE }).await;
+        let export = reserve_at(&cluster, "disk", 0).await;
+        cluster.until_healthy(RECOVERY).await;
+        let (keepers, before) = (locate(&cluster, "disk").await.0, status(&cluster, 0).await);
+        let mut voters = before.voters.iter().map(|name| cluster.index_of(name));
+        let away = voters.find(|voter| *voter != 0 && !keepers.contains(voter)).expect("the seed has one");
+        cut_power(&cluster);
+        start(&cluster, &Vec::from_iter(cluster.nodes().filter(|&node| node != away))).await;
+        let guest = open_in_time(&cluster, &export, 0).await.expect("its keepers are back");
+        fill_mebibytes(&cluster, &guest, 16, 7).await;
+        assert_eq!(status(&cluster, 0).await.epoch, before.epoch, "the voters didn't wait");
+        cluster.machine(away).set_isolated(false);
+        cluster.start(away);
+        cluster.until_healthy(RECOVERY).await;
+        expect_slots(&guest, SLOTS, 7).await;
+        expect_three_copies(&cluster, "disk").await;
+    });
+}
