@@ -8,6 +8,7 @@ pub mod anchors;
 pub mod branches;
 mod check;
 pub mod epochs;
+pub mod failed_writes;
 pub mod fences;
 pub mod groups;
 pub mod histories;

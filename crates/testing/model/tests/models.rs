@@ -76,6 +76,12 @@ fn a_writer_that_runs_through_a_restore_replaces_no_block() {
 }
 
 #[test]
+fn failed_writes_stay_lost_and_no_others_are() {
+    holds(kelpie_model::failed_writes::SUITE);
+    needs_its_rules(kelpie_model::failed_writes::SUITE);
+}
+
+#[test]
 fn gateway_only_nodes_count_in_no_sum() {
     holds(kelpie_model::roles::SUITE);
     needs_its_rules(kelpie_model::roles::SUITE);

@@ -1,22 +1,61 @@
 //! Noticing that a disk's keepers are full, and that they no longer are. `state/shortage.rs` has the rules.
 
-use kelpie_log::Claim;
+use std::collections::BTreeSet;
+
+use futures::{StreamExt, stream};
+use kelpie_env::race;
+use kelpie_log::{Claim, Deposed};
 use kelpie_types::OBJECT_SIZE;
 
 use crate::disk::Disk;
 use crate::session::Session;
-use crate::state::{AMPLE_SPACE, DiskState};
+use crate::state::{AMPLE_SPACE, DiskState, EdgeBlocks};
 use crate::timeouts;
 
+const EDGES_READ_AT_ONCE: usize = 16;
+
 impl Disk {
-    /// Asks the keepers for their free space, for as long as the session is short of it.
+    /// Asks the keepers for their free space while the session is short of it, and ends the wait of its withheld writes.
     pub(crate) async fn await_log_space(&self, session: &Session) {
-        while session.state().is_short_of_log_space() {
-            let free = session.writer.room().await;
-            let bars_trims = free == 0 && !session.writer.has_room(Claim::Trim, 0).await;
-            session.change(|state| state.note_log_space(free, bars_trims, self.attachment().is_some()));
+        let mut found = EdgeBlocks::new();
+        while session.state().is_short_of_log_space() || session.state().withholds_writes() {
+            if Box::pin(self.read_edges(session, &mut found)).await.is_err() {
+                return;
+            }
+            if session.state().is_short_of_log_space() {
+                let free = session.writer.room().await;
+                let bars_trims = free == 0 && !session.writer.has_room(Claim::Trim, 0).await;
+                let attachment = self.attachment();
+                session.change(|state| state.note_log_space(free, bars_trims, attachment.as_deref(), &found));
+            } else if let Some(attachment) = self.attachment() {
+                session.change(|state| state.release_withheld_writes(&attachment, &found));
+            }
             session.rt.sleep(timeouts::LOG_SPACE_POLL).await;
         }
+    }
+
+    /// Adds to `found` the blocks that withheld writes must be filled out from anew.
+    async fn read_edges(&self, session: &Session, found: &mut EdgeBlocks) -> Result<(), Deposed> {
+        let missing = |found: &EdgeBlocks| match self.attachment() {
+            Some(attachment) => session.state().edges_to_read(&attachment, found),
+            None => BTreeSet::new(),
+        };
+        let read = async |block: u64| {
+            let (parts, _) = session.read_past(&self.gateway, block..block + 1, |_| true).await?;
+            Ok::<_, Deposed>((block, parts.concat().into()))
+        };
+        let mut reads = stream::iter(missing(found)).map(read).buffer_unordered(EDGES_READ_AT_ONCE);
+        while !missing(found).is_empty() {
+            // A read may never end, and must hold up no other write once its own has failed.
+            let look_again = async {
+                session.rt.sleep(timeouts::LOG_SPACE_POLL).await;
+                Some(Ok(None))
+            };
+            let next = async { reads.next().await.map(|outcome| outcome.map(Some)) };
+            let Some(outcome) = race(next, look_again).await else { break };
+            found.extend(outcome?);
+        }
+        Ok(())
     }
 
     /// Ends the session when its keepers have refused records, so that the next can do without those.

@@ -7,17 +7,17 @@
 //! B has then landed in that block alone, as any unanswered write may have. Its own records follow A's, so it is
 //! answered only when both are committed.
 
-use std::ops::Range;
+use std::ops::{Range, RangeInclusive};
 use std::rc::{Rc, Weak};
 use std::task::Poll;
 
 use bytes::Bytes;
-use kelpie_env::{Instant, Wait, race};
+use kelpie_env::{Wait, race};
 use kelpie_node_api::IoError;
 
 use crate::io::client::Client;
 use crate::io::image::{BLOCK, blocks_of};
-use crate::io::order::{Sequel, Turn};
+use crate::io::order::{Logged, Sequel, Turn};
 use crate::io::write::Data;
 use crate::session::Session;
 
@@ -30,19 +30,19 @@ pub(crate) enum Edge {
     /// The write ends between blocks here.
     #[default]
     Aligned,
-    /// From the disk, as it was after the last abandonment, and so many of its attachment's omissions.
-    Filled { block: Bytes, abandoned_at: Option<Instant>, omissions: u64 },
+    /// From the disk, as the session with this number had it.
+    Filled { block: Bytes, session: u64 },
     /// With the next write's bytes.
     Joined { block: Bytes, sequel: Weak<Sequel> },
-    /// The write before has appended it, in the session with this number.
-    Logged { session: u64 },
+    /// The write before has appended it.
+    Logged(Logged),
 }
 
 impl Edge {
     pub fn block(&self) -> Option<&Bytes> {
         match self {
             Self::Filled { block, .. } | Self::Joined { block, .. } => Some(block),
-            Self::Aligned | Self::Logged { .. } => None,
+            Self::Aligned | Self::Logged(_) => None,
         }
     }
 
@@ -50,18 +50,19 @@ impl Edge {
         if let Self::Joined { sequel, .. } = self { Some(sequel) } else { None }
     }
 
-    /// Whether it is still right for an append to `session` at this moment.
-    pub fn holds(&self, client: &Client, session: &Session) -> bool {
+    /// The serials of the write before, if that has appended it.
+    pub fn logged_in(&self) -> Option<RangeInclusive<u64>> {
+        if let Self::Logged(logged) = self { Some(logged.serials.clone()) } else { None }
+    }
+
+    /// Whether it is still right for an append to the `present` session at this moment.
+    pub fn holds(&self, present: &Session) -> bool {
         match self {
             Self::Aligned => true,
-            // Otherwise it may have been built on a write that has been given up.
-            Self::Filled { abandoned_at, omissions, .. } => {
-                *abandoned_at == client.disk.writes.abandoned_at()
-                    && *omissions == client.attachment.omissions.get()
-            }
+            // Otherwise it may rest on a record that has been left out.
+            Self::Filled { session, .. } | Self::Logged(Logged { session, .. }) => *session == present.number,
             // A read may have shown that a write which has failed never happened.
             Self::Joined { sequel, .. } => sequel.strong_count() > 0,
-            Self::Logged { session: number } => *number == session.number,
         }
     }
 }
@@ -108,10 +109,10 @@ impl<'a> Edges<'a> {
         self.turn.reached_at(block).await;
         // Only a record of its own can show that a write has landed.
         let has_other_record = self.bytes.end > (block + 1) * BLOCK;
-        if let Some(session) = self.offered.and_then(Sequel::logged_in).filter(|_| has_other_record)
-            && self.client.session().await?.number == session
+        if let Some(logged) = self.offered.and_then(Sequel::logged).filter(|_| has_other_record)
+            && self.client.session().await?.number == logged.session
         {
-            return Ok(Edge::Logged { session });
+            return Ok(Edge::Logged(logged.clone()));
         }
         self.fill(block).await
     }
@@ -154,20 +155,11 @@ impl<'a> Edges<'a> {
     }
 
     async fn fill(&self, block: u64) -> Result<Edge, IoError> {
-        let abandoned_at = self.client.disk.writes.abandoned_at();
-        let omissions = self.client.attachment.omissions.get();
         // This write is hidden until it commits, so it can build on one that is too.
-        let old = Wait::PartialBlock.during(Box::pin(self.client.peek(block))).await?;
-        let (mut new, start) = (old.concat(), block * BLOCK);
-        let covered = self.bytes.start.max(start)..self.bytes.end.min(start + BLOCK);
-        let target = &mut new[(covered.start - start) as usize..(covered.end - start) as usize];
-        match self.data {
-            Data::Bytes(data) => {
-                target.copy_from_slice(&data[(covered.start - self.bytes.start) as usize..][..target.len()])
-            }
-            Data::Zeros => target.fill(0),
-        }
-        Ok(Edge::Filled { block: new.into(), abandoned_at, omissions })
+        let (old, session) = Wait::PartialBlock.during(Box::pin(self.client.peek(block))).await?;
+        let mut new = old.concat();
+        self.data.lay_over(self.bytes, block, &mut new);
+        Ok(Edge::Filled { block: new.into(), session })
     }
 }
 

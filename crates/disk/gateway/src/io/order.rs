@@ -8,9 +8,9 @@
 //!
 //! A request takes its place before it is throttled, since those waits don't always end in order.
 
-use std::cell::{Cell, RefCell};
+use std::cell::{Cell, OnceCell, RefCell};
 use std::collections::VecDeque;
-use std::ops::Range;
+use std::ops::{Range, RangeInclusive};
 use std::rc::{Rc, Weak};
 
 use bytes::Bytes;
@@ -60,7 +60,16 @@ pub(crate) struct Sequel {
     start: u64,
     /// They reach the end of the block.
     bytes: Bytes,
-    logged_in: Cell<Option<u64>>,
+    logged: OnceCell<Logged>,
+}
+
+/// Where the write before has appended a sequel.
+#[derive(Clone)]
+pub(crate) struct Logged {
+    /// Its number.
+    pub session: u64,
+    /// Those of all that write's records.
+    pub serials: RangeInclusive<u64>,
 }
 
 /// While there is one, no sequel is offered.
@@ -142,20 +151,19 @@ impl Place<'_> {
 
 impl Sequel {
     pub fn new(start: u64, bytes: Bytes) -> Self {
-        Self { start, bytes, logged_in: Cell::new(None) }
+        Self { start, bytes, logged: OnceCell::new() }
     }
 
     pub fn bytes(&self) -> &[u8] {
         &self.bytes
     }
 
-    /// The number of the session in which the write before has appended it.
-    pub fn logged_in(&self) -> Option<u64> {
-        self.logged_in.get()
+    pub fn logged(&self) -> Option<&Logged> {
+        self.logged.get()
     }
 
-    pub fn note_logged(&self, session: u64) {
-        self.logged_in.set(Some(session));
+    pub fn note_logged(&self, logged: Logged) {
+        assert!(self.logged.set(logged).is_ok(), "a sequel is offered to one write, which is appended once");
     }
 }
 

@@ -94,12 +94,12 @@ impl Client {
     }
 
     /// A block as the newest write has left it, even if that may not be shown yet.
-    pub(crate) async fn peek(&self, block: u64) -> Result<Vec<Bytes>, IoError> {
+    /// Also gives the number of the session that has it so.
+    pub(crate) async fn peek(&self, block: u64) -> Result<(Vec<Bytes>, u64), IoError> {
         loop {
-            if let Ok((parts, _)) =
-                self.session().await?.read(&self.disk.gateway, block..block + 1, None).await
-            {
-                return Ok(parts);
+            let session = self.session().await?;
+            if let Ok((parts, _)) = session.read(&self.disk.gateway, block..block + 1, None).await {
+                return Ok((parts, session.number));
             }
         }
     }
@@ -114,7 +114,7 @@ impl Client {
             let dirty: Vec<_> =
                 session.state().tail().dirty().within(blocks.clone()).take(MAPPED_RUNS_MAX).collect();
             let unsaved = dirty.iter().map(|run| run.position).max().unwrap_or_default();
-            if session.withholds_from_read(&blocks, Some(self)) {
+            if session.state().withholds_from_read(&blocks, |serial| self.uncommitted.awaits(serial)) {
                 let _ = session.shortage_changed().await;
                 continue;
             }
@@ -133,11 +133,22 @@ impl Client {
 
 impl Session {
     /// The newest contents of `blocks`, and the position that must commit before they may be shown.
-    pub(crate) async fn read(
+    /// The `reader` needn't wait for its own writes that are withheld.
+    pub(crate) fn read(
         &self,
         gateway: &Gateway,
         blocks: Range<u64>,
         reader: Option<&Client>,
+    ) -> impl Future<Output = Result<(Vec<Bytes>, Position), Deposed>> {
+        self.read_past(gateway, blocks, move |serial| reader.is_some_and(|it| it.uncommitted.awaits(serial)))
+    }
+
+    /// The same, without the withheld records whose serials it `passes`.
+    pub(crate) async fn read_past(
+        &self,
+        gateway: &Gateway,
+        blocks: Range<u64>,
+        passes: impl Fn(u64) -> bool,
     ) -> Result<(Vec<Bytes>, Position), Deposed> {
         let mut pause = Duration::ZERO;
         loop {
@@ -153,7 +164,7 @@ impl Session {
                 unsaved = unsaved.max(run.position);
                 if run.absent { absent.push(run) } else { gathered.fill(run.blocks, run.bytes) }
             }
-            if self.withholds_from_read(&blocks, reader) {
+            if self.state().withholds_from_read(&blocks, &passes) {
                 Box::pin(self.shortage_changed()).await?;
                 continue;
             }
@@ -174,12 +185,6 @@ impl Session {
                 Err(ReadError::Gone | ReadError::Unavailable) => self.back_off(&mut pause).await,
             }
         }
-    }
-
-    /// The `reader` needn't wait for its own writes.
-    fn withholds_from_read(&self, blocks: &Range<u64>, reader: Option<&Client>) -> bool {
-        self.state()
-            .withholds_from_read(blocks, |serial| reader.is_some_and(|it| it.uncommitted.awaits(serial)))
     }
 
     /// Tries once to get `blocks` into the clean cache.

@@ -16,11 +16,10 @@ use crate::disk::Disk;
 use crate::io::client::Client;
 use crate::io::edges::{Edge, Edges, offer_head};
 use crate::io::image::{BLOCK, blocks_of};
-use crate::io::order::{Sequel, Turn, overlap};
+use crate::io::order::{Logged, Sequel, Turn, overlap};
 use crate::io::staging::Piece;
-use crate::ownership::attachment::AwaitedWrite;
 use crate::session::Session;
-use crate::state::{Admit, DiskState, GuestChange, Lack, Receipt, Record, Standing};
+use crate::state::{Admit, AwaitedWrite, DiskState, GuestChange, Lack, Receipt, Record, Standing};
 use crate::timeouts;
 
 /// Up to this many whole blocks' bytes are copied, so that a write's edges needn't be records of their own.
@@ -36,6 +35,19 @@ impl Data {
     /// How many bytes it brings.
     pub fn size(&self) -> u64 {
         if let Self::Bytes(bytes) = self { bytes.len() as u64 } else { 0 }
+    }
+
+    /// Puts the part of a write to `bytes` that lies in `block` into that block's `contents`.
+    pub fn lay_over(&self, bytes: &Range<u64>, block: u64, contents: &mut [u8]) {
+        let start = block * BLOCK;
+        let covered = bytes.start.max(start)..bytes.end.min(start + BLOCK);
+        let target = &mut contents[(covered.start - start) as usize..(covered.end - start) as usize];
+        match self {
+            Self::Bytes(data) => {
+                target.copy_from_slice(&data[(covered.start - bytes.start) as usize..][..target.len()])
+            }
+            Self::Zeros => target.fill(0),
+        }
     }
 }
 
@@ -54,10 +66,6 @@ impl Writes {
     pub fn note_abandonment(&self, now: Instant) {
         self.abandoned_at.set(Some(now));
     }
-
-    pub fn abandoned_at(&self) -> Option<Instant> {
-        self.abandoned_at.get()
-    }
 }
 
 /// One client's writes that are waiting for their records to commit, oldest first.
@@ -69,6 +77,7 @@ struct Appended {
     blocks: Range<u64>,
     /// Set if its records have bytes of the next write too.
     sequel: Option<Weak<Sequel>>,
+    head_logged_in: Option<RangeInclusive<u64>>,
 }
 
 impl Uncommitted {
@@ -93,10 +102,11 @@ struct Awaited<'a> {
 }
 
 impl<'a> Awaited<'a> {
-    fn begin(client: &'a Client, bytes: &Range<u64>, appended: Appended) -> Self {
+    fn begin(client: &'a Client, bytes: Range<u64>, data: Data, mut appended: Appended) -> Self {
         let last_serial = *appended.serials.end();
-        let edges = [bytes.start, bytes.end].map(|at| (!at.is_multiple_of(BLOCK)).then_some(at / BLOCK));
-        let write = AwaitedWrite { serials: appended.serials.clone(), edges };
+        let (serials, sequel) = (appended.serials.clone(), appended.sequel.clone());
+        let write =
+            AwaitedWrite { serials, bytes, data, head_logged_in: appended.head_logged_in.take(), sequel };
         let key = client.attachment.awaited_writes.borrow_mut().insert(write);
         client.uncommitted.0.borrow_mut().push_back(appended);
         Self { client, last_serial, key }
@@ -267,7 +277,7 @@ impl Client {
         request.until_started().await;
         let (session, last, appended) = self.append(turn, &bytes, &data, offered.as_deref()).await?;
         serials.set(Some(appended.serials.clone()));
-        let _awaited = Awaited::begin(self, &bytes, appended);
+        let _awaited = Awaited::begin(self, bytes, data, appended);
         self.save(session, last).await
     }
 
@@ -309,8 +319,9 @@ impl Client {
                 session.memory_lines.standing(turn.arrival(), is_trim, std::mem::take(&mut has_waited));
             match self.try_append(&session, &blocks, &change, standing) {
                 Attempt::Appended(Receipt { last, serials }) => {
-                    let sequel = blocks.tail.sequel().cloned();
-                    return Ok((session, last, Appended { serials, blocks: blocks_of(bytes), sequel }));
+                    let (sequel, head_logged_in) = (blocks.tail.sequel().cloned(), blocks.head.logged_in());
+                    let appended = Appended { serials, blocks: blocks_of(bytes), sequel, head_logged_in };
+                    return Ok((session, last, appended));
                 }
                 Attempt::Lacks(Lack::LogSpace) => {
                     let _ =
@@ -334,18 +345,17 @@ impl Client {
         change: &GuestChange,
         standing: Standing,
     ) -> Attempt {
-        let edges_hold = blocks.head.holds(self, session) && blocks.tail.holds(self, session);
+        let edges_hold = blocks.head.holds(session) && blocks.tail.holds(session);
         session.change(|state| match state.admit(change, standing) {
             Admit::Go(permit) if edges_hold => {
+                let receipt = permit.append(blocks.records()).expect("each write has a record of its own");
                 if let Some(sequel) = blocks.tail.sequel() {
                     sequel
                         .upgrade()
                         .expect("a write that has failed is never appended")
-                        .note_logged(session.number);
+                        .note_logged(Logged { session: session.number, serials: receipt.serials.clone() });
                 }
-                Attempt::Appended(
-                    permit.append(blocks.records()).expect("each write has a record of its own"),
-                )
+                Attempt::Appended(receipt)
             }
             Admit::Go(_) => Attempt::StaleEdges,
             Admit::Wait(lack) => Attempt::Lacks(lack),

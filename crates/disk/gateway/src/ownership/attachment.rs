@@ -1,15 +1,14 @@
 //! A guest's use of a disk through this node, which outlives its sessions.
 
 use std::cell::{Cell, RefCell};
-use std::ops::RangeInclusive;
 
 use ::slab::Slab;
 use kelpie_env::{Instant, Rt};
-use kelpie_inode::Step;
 use kelpie_types::DiskId;
 
 use crate::Gateway;
 use crate::io::meter::{Meter, PackedLedger};
+use crate::state::AwaitedWrite;
 
 /// The log has changes in the order of their serials. The gaps are for trims that pass withheld writes.
 const SERIAL_STEP: u64 = 1 << 16;
@@ -25,26 +24,10 @@ pub(crate) struct Attachment {
     pub awaited_writes: RefCell<Slab<AwaitedWrite>>,
     /// Changes up to this serial had been saved when it was last resumed, and so may have been answered or shown.
     pub saved_serial: Cell<u64>,
-    /// How many records of failed changes have been left out when it was resumed.
-    pub omissions: Cell<u64>,
     /// The serial of the last change that the log kept, once a later attachment of the same VM has found that out.
     pub last_survivor: Cell<Option<u64>>,
     serial: Cell<u64>,
     pub meter: Meter,
-}
-
-/// What a write needs of the log before it can be answered.
-pub(crate) struct AwaitedWrite {
-    pub serials: RangeInclusive<u64>,
-    /// The blocks that it covers only in part. An earlier write's record may have its bytes for one.
-    pub edges: [Option<u64>; 2],
-}
-
-impl AwaitedWrite {
-    fn needs(&self, step: &Step) -> bool {
-        let is_changed = |edge| step.blocks().is_some_and(|blocks| blocks.contains(edge));
-        self.serials.contains(&step.op.serial()) || self.edges.iter().flatten().any(is_changed)
-    }
 }
 
 /// One that has no request under way, on its way to another thread.
@@ -67,7 +50,6 @@ impl PackedAttachment {
             clients: Cell::new(0),
             awaited_writes: RefCell::default(),
             saved_serial: Cell::new(self.saved_serial),
-            omissions: Cell::new(0),
             last_survivor: Cell::new(None),
             serial: Cell::new(self.serial),
             meter: self.ledger.unpack(gateway.rt(), &gateway.ledgers, disk),
@@ -85,7 +67,6 @@ impl Attachment {
             clients: Cell::new(0),
             awaited_writes: RefCell::default(),
             saved_serial: Cell::new(0),
-            omissions: Cell::new(0),
             last_survivor: Cell::new(None),
             serial: Cell::new(0),
             meter: Meter::new(rt),
@@ -110,12 +91,6 @@ impl Attachment {
 
     pub fn awaits_writes(&self) -> bool {
         !self.awaited_writes.borrow().is_empty()
-    }
-
-    /// Whether a change that a takeover has lost was once saved, or a write that is still awaited rests on it.
-    pub fn needs(&self, lost: &Step) -> bool {
-        lost.op.serial() <= self.saved_serial.get()
-            || self.awaited_writes.borrow().iter().any(|(_, write)| write.needs(lost))
     }
 
     /// For a record that is appended at once, and passes no withheld write.

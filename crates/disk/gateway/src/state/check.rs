@@ -73,7 +73,5 @@ impl DiskState {
     fn check_withheld_writes(&self) {
         let serials = self.shortage.withheld().iter().map(|step| step.op.serial());
         assert!(serials.is_sorted_by(|one, next| one < next), "withheld writes are in their guest's order");
-        let has_an_end = self.is_short_of_log_space() || !self.withholds_writes();
-        assert!(has_an_end, "something must end the wait of a withheld write");
     }
 }

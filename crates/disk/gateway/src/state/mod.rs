@@ -10,7 +10,7 @@
 //! | the records since the checkpoint, as reads see it | `tail`, `dirty`, `rollback`         |
 //! | what they cost                                    | `memory`, `surcharge`               |
 //! | writes whose bytes go straight to the holders     | `staged`                            |
-//! | writes that are kept out of the log               | `shortage`, `resume`                |
+//! | writes that are kept out of the log               | `shortage`, `resume`, `remake`      |
 //! | when the next checkpoint comes, and what it frees | `checkpoint`, `trickle`, `patches`  |
 //! | what must always hold                             | `check`                             |
 
@@ -23,6 +23,7 @@ mod memory;
 mod merging;
 mod patches;
 mod provisional;
+mod remake;
 mod resume;
 mod rollback;
 mod shortage;
@@ -46,6 +47,7 @@ use memory::Memory;
 pub(crate) use memory::data_bytes;
 use merging::MergeQueue;
 use provisional::Provisional;
+pub(crate) use remake::{AwaitedWrite, EdgeBlocks};
 pub(crate) use rollback::NOW;
 pub(crate) use shortage::AMPLE_SPACE;
 use shortage::Shortage;

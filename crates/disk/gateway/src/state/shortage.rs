@@ -2,16 +2,21 @@
 //!
 //! A record that they refuse holds up all that follows it in the log, even a trim, a delete or a checkpoint that would
 //! free space. So a takeover takes such records out again, and the writes among them are **withheld**: kept in memory,
-//! and appended again when there is space. None of them has been answered, so they are given up once nobody waits for them.
-//! Trims of other blocks pass them.
+//! and [made again](super::remake) when there is space. None of them has been committed, so only those that somebody
+//! still waits for ever land. Trims of other blocks pass them.
+//!
+//! Writes are also withheld, with no lack of space, while a block is read to make them again.
 
+use std::collections::BTreeSet;
 use std::ops::Range;
 
 use kelpie_inode::Step;
 
-use super::DiskState;
 use super::memory::weight;
+use super::remake::remake;
+use super::{DiskState, EdgeBlocks};
 use crate::io::order::overlap;
+use crate::ownership::attachment::Attachment;
 
 /// Keepers with this much free space take any message of ordinary records.
 pub(crate) const AMPLE_SPACE: u64 = 1 << 20;
@@ -89,37 +94,62 @@ impl DiskState {
     }
 
     pub(super) fn withhold(&mut self, step: Step) {
-        assert!(self.is_short_of_log_space(), "something must end the wait of a withheld write");
         let withheld = &mut self.shortage.withheld;
         assert!(withheld.last().is_none_or(|last| last.op.serial() < step.op.serial()), "serials only grow");
         self.memory.share.take(weight(&step));
         withheld.push(step);
     }
 
-    fn take_withheld_writes(&mut self) -> Vec<Step> {
-        let withheld = std::mem::take(&mut self.shortage.withheld);
-        self.memory.share.give_back(withheld.iter().map(weight).sum());
-        self.signals.shortage_changed.notify();
-        withheld
-    }
-
     /// For when nobody waits for them any more, or their attachment has ended.
     pub fn give_up_withheld_writes(&mut self) {
         if self.withholds_writes() {
-            self.take_withheld_writes();
+            let withheld = std::mem::take(&mut self.shortage.withheld);
+            self.memory.share.give_back(withheld.iter().map(weight).sum());
+            self.signals.shortage_changed.notify();
+        }
+    }
+
+    fn remade(&self, attachment: &Attachment, found: &EdgeBlocks) -> Result<Vec<Step>, BTreeSet<u64>> {
+        remake(&self.shortage.withheld, &attachment.awaited_writes.borrow(), found)
+    }
+
+    /// The blocks that must be read, besides those `found`, before the withheld writes can be made again.
+    pub fn edges_to_read(&self, attachment: &Attachment, found: &EdgeBlocks) -> BTreeSet<u64> {
+        self.remade(attachment, found).err().unwrap_or_default()
+    }
+
+    fn replace_withheld_writes(&mut self, remade: Vec<Step>) {
+        self.give_up_withheld_writes();
+        for Step { op, body, .. } in remade {
+            self.append(op, body);
+        }
+    }
+
+    /// Appends the withheld writes that are still awaited, unless some block is yet to be read for that.
+    pub fn release_withheld_writes(&mut self, attachment: &Attachment, found: &EdgeBlocks) {
+        if let Ok(remade) = self.remade(attachment, found)
+            && (remade.is_empty() || !self.log.is_deposed())
+        {
+            self.replace_withheld_writes(remade);
         }
     }
 
     /// Takes the keepers' answer. If that allows, it appends the withheld writes, and ends the shortage.
-    pub fn note_log_space(&mut self, mut free: u64, bars_trims: bool, is_attached: bool) {
+    pub fn note_log_space(
+        &mut self,
+        mut free: u64,
+        bars_trims: bool,
+        attachment: Option<&Attachment>,
+        found: &EdgeBlocks,
+    ) {
         self.shortage.bars_trims = bars_trims;
-        let weights = self.shortage.withheld.iter().map(weight);
-        let (total, largest) = (weights.clone().sum::<u64>(), weights.max().unwrap_or(0));
-        // Enough for some to commit, so that each further takeover is earned.
-        if is_attached && free >= total.min(AMPLE_SPACE + largest) && !self.log.is_deposed() {
-            free = free.saturating_sub(total);
-            for Step { op, body, .. } in self.take_withheld_writes() {
-                self.append(op, body);
+        if let Some(Ok(remade)) = attachment.map(|attachment| self.remade(attachment, found)) {
+            let weights = remade.iter().map(weight);
+            let (total, largest) = (weights.clone().sum::<u64>(), weights.max().unwrap_or(0));
+            // Enough for some to commit, so that each further takeover is earned.
+            if free >= total.min(AMPLE_SPACE + largest) && !self.log.is_deposed() {
+                free = free.saturating_sub(total);
+                self.replace_withheld_writes(remade);
             }
         }
         self.shortage.free_space = (free < AMPLE_SPACE || self.withholds_writes()).then_some(free);

@@ -71,11 +71,10 @@ impl Rig {
     }
 
     /// The next session, in a log that has lost every write. It commits none itself.
-    fn resume(self) -> Self {
+    fn resume(self) -> Option<Self> {
         let mut next = Self::attached_by(Some(self.attachment));
         next.log.cut_off_at.set(Some(next.log.last()));
-        assert!(next.state.resume(&next.attachment, &self.state));
-        next
+        next.state.resume(&next.attachment, &self.state).then_some(next)
     }
 
     fn attached_by(attachment: Option<Attachment>) -> Self {
@@ -170,11 +169,31 @@ fn a_committed_write_that_is_lost_twice_is_never_taken_for_a_failed_one() {
     rig.log.cut_off_at.set(Some(rig.log.last()));
     rig.write(2);
     for _ in 0..2 {
-        rig = rig.resume();
+        rig = rig.resume().unwrap();
         let written: Vec<_> =
             rig.state.tail.steps().iter().filter_map(Step::blocks).map(|it| it.end).collect();
         assert_eq!(written, [1]);
     }
+}
+
+/// Bug 4281.
+#[test]
+fn an_attachment_ends_if_the_keepers_have_no_room_to_save_a_committed_write_again() {
+    let mut rig = Rig::new();
+    rig.write(1);
+    rig = rig.resume().unwrap();
+    rig.state.note_abandonment();
+    assert!(rig.resume().is_none(), "it has gone on without a write that was answered");
+}
+
+/// Bug 4280.
+#[test]
+fn an_attachment_ends_if_the_log_has_lost_a_write_that_a_checkpoint_had_taken_up() {
+    let mut rig = Rig::new();
+    rig.write(1);
+    rig.checkpoint();
+    rig.write(2);
+    assert!(rig.resume().is_none(), "it has gone on without a write that was answered");
 }
 
 #[test]

@@ -2,7 +2,7 @@
 
 use std::rc::Rc;
 
-use futures::future::join;
+use futures::future::{join, select_all};
 use kelpie_node::Node;
 use kelpie_node_api::{Control, DiskCommand, IoError, OutagePolicy, ReservationCommand, Volume};
 use kelpie_sim::{Cluster, Guest, Layout};
@@ -63,14 +63,19 @@ async fn expect_only(guest: &Guest, later: std::ops::Range<usize>) {
 }
 
 /// A write to the first two blocks is given up, while one to these bytes waits until the gateway is back.
-///
-/// The second follows at once, since a writer that can't hear its keepers soon stops appending.
 fn fail_before(later: std::ops::Range<usize>) {
+    fail_all_before(vec![(0, 2 * BLOCK)], later);
+}
+
+/// Each of `failed` is an offset and a length. The last write follows at once, since a writer that can't hear its
+/// keepers soon stops appending.
+fn fail_all_before(failed: Vec<(u64, usize)>, later: std::ops::Range<usize>) {
     with_cut_off_guest(async |cluster, guest| {
         let rt = cluster.server(GATEWAY).process.rt();
         let failing = async {
             let write = guest.request(async move |handle| {
-                rt.timeout(secs(1), handle.write(0, vec![FAILED; 2 * BLOCK].into())).await
+                let writes = failed.iter().map(|&(at, length)| handle.write(at, vec![FAILED; length].into()));
+                rt.timeout(secs(1), select_all(writes.map(Box::pin))).await.map(drop)
             });
             assert!(write.await.is_err(), "wrong answer: a write was answered that no other node has");
             snapshot_and_heal(cluster).await;
@@ -126,11 +131,16 @@ fn so_it_does_before_one_that_has_filled_an_edge_from_it_and_has_no_record_yet()
     fail_before(BLOCK + SECTOR..2 * BLOCK + SECTOR);
 }
 
-// Known issue: bug 4081.
 #[test]
-#[should_panic(expected = "a failed write has landed after a snapshot lacked it")]
 fn so_it_does_before_one_whose_record_has_an_edge_from_it() {
     fail_before(BLOCK + SECTOR..3 * BLOCK);
+}
+
+/// The second failed write has an edge from the first, and the awaited one has an edge from the second.
+#[test]
+fn so_it_does_before_one_that_shares_no_block_with_it() {
+    let second = ((BLOCK + SECTOR) as u64, 2 * BLOCK - SECTOR);
+    fail_all_before(vec![(0, 2 * BLOCK), second], 2 * BLOCK + SECTOR..2 * BLOCK + 2 * SECTOR);
 }
 
 #[test]
@@ -158,7 +168,45 @@ fn an_awaited_write_keeps_the_bytes_that_an_abandoned_one_has_logged_for_it() {
             snapshot_and_heal(cluster).await;
         };
         assert_eq!(join(writes, outage).await.0, (true, Ok(())));
-        let found = guest.read(start as u64, length).await.unwrap();
-        assert!(found == vec![LATER; length], "wrong answer: an answered write is lost");
+        expect_only(guest, later).await;
+    });
+}
+
+#[test]
+fn an_awaited_write_lands_without_the_bytes_that_it_has_logged_for_an_abandoned_one() {
+    with_cut_off_guest(async |cluster, guest| {
+        let (rt, end) = (cluster.server(GATEWAY).process.rt(), BLOCK + SECTOR);
+        let writes = guest.request(async move |handle| {
+            let second = handle.write(end as u64, vec![FAILED; 2 * BLOCK - SECTOR].into());
+            let (first, second) =
+                join(handle.write(0, vec![LATER; end].into()), rt.timeout(secs(1), second)).await;
+            (first, second.is_err())
+        });
+        let outage = async {
+            cluster.sleep(secs(2)).await;
+            snapshot_and_heal(cluster).await;
+        };
+        assert_eq!(join(writes, outage).await.0, (Ok(()), true));
+        expect_only(guest, 0..end).await;
+    });
+}
+
+/// The second awaited write was filled out from the first, and that from the failed one.
+#[test]
+fn awaited_writes_to_one_block_keep_each_other_s_bytes() {
+    with_cut_off_guest(async |cluster, guest| {
+        let rt = cluster.server(GATEWAY).process.rt();
+        let writes = guest.request(async move |handle| {
+            let failed = rt.timeout(secs(1), handle.write(0, vec![FAILED; BLOCK].into()));
+            let later = |sector: usize| handle.write((sector * SECTOR) as u64, vec![LATER; SECTOR].into());
+            let (failed, second, first) = futures::join!(failed, later(2), later(1));
+            (failed.is_err(), second, first)
+        });
+        let outage = async {
+            cluster.sleep(secs(2)).await;
+            snapshot_and_heal(cluster).await;
+        };
+        assert_eq!(join(writes, outage).await.0, (true, Ok(()), Ok(())));
+        expect_only(guest, SECTOR..3 * SECTOR).await;
     });
 }

@@ -506,10 +506,8 @@ fn a_read_does_not_fail_with_a_write_that_was_sent_a_moment_before_and_keeps_a_f
     assert!(took > limit && took < secs(30), "{took:?}");
 }
 
-// Known issue: bug 4081.
-#[test]
-#[should_panic(expected = "a failed write has landed after a snapshot lacked it")]
-fn a_withheld_write_that_a_snapshot_lacks_stays_lost_although_another_is_awaited() {
+/// The awaited write begins this many bytes before the end of the one that is given up.
+fn fail_beside_an_awaited_write(overlap: usize) {
     Cluster::simulate(1, layout(), async |cluster| {
         let (_, guest) = start_vm(&cluster, OutagePolicy::Wait).await;
         for offset in (SLOT..SIZE).step_by(8 * BLOCK) {
@@ -525,14 +523,30 @@ fn a_withheld_write_that_a_snapshot_lacks_stays_lost_although_another_is_awaited
                 make_room(&cluster);
                 Some(read_number(&open(&cluster, "vm@new").await, offset).await)
             };
-            let patient = guest.write(offset + 4 * BLOCK as u64, block(3).repeat(4));
+            let own = block(3).repeat(5).split_off(BLOCK - overlap);
+            let patient = guest.write(offset + (4 * BLOCK - overlap) as u64, own.clone());
             let (shown, patient) = futures::join!(impatient, patient);
             assert_eq!(patient, Ok(()));
             if let Some(shown) = shown {
-                let found = read_number(&guest, offset).await;
-                return assert_eq!(found, shown, "a failed write has landed after a snapshot lacked it");
+                let mut found = guest.read(offset, 8 * BLOCK).await.unwrap();
+                assert!(
+                    found.split_off(4 * BLOCK - overlap) == own,
+                    "wrong answer: an answered write is lost"
+                );
+                let is_as_shown = block(shown).repeat(4).starts_with(&found);
+                return assert!(is_as_shown, "a failed write has landed after a snapshot lacked it");
             }
         }
         panic!("the drives never filled");
     });
+}
+
+#[test]
+fn a_withheld_write_that_a_snapshot_lacks_stays_lost_although_another_is_awaited() {
+    fail_beside_an_awaited_write(0);
+}
+
+#[test]
+fn so_it_does_although_the_other_was_filled_out_from_it() {
+    fail_beside_an_awaited_write(512);
 }

@@ -14,6 +14,7 @@ mod rejoining;
 mod returning_blocks;
 mod stray_drives;
 mod tail;
+mod tools;
 mod two_witnesses;
 mod uncommitted;
 mod unfinished;
