@@ -124,6 +124,7 @@ None of these was run.
 - A late target's routine batch ends whenever a last copy is handed to it. If that copy keeps failing at another target, it is handed over at each retry, and the routine batch may never finish. Late batches of last copies take no turns, so only the number of late targets bounds their memory.
 - A node that has fallen five times needs 120 prompt beats in a row. One whose heartbeats are late once a minute then stays down, and goes out, until it is restarted.
 - A device's freeze probably does nothing on the newest kernels, which refuse a large `nr_requests` before they freeze. The service can't tell, since its child ends in the same way when no request is open. There a write to `io_timeout` seems to freeze instead.
-- `DiskState::resume` ends an attachment that would withhold a committed write, but goes by the last session's commits and not by `saved_serial`. So a write that a restore undid, and that is then refused for lack of room as it is saved again, may be given up with no fence.
+- A VM's connection makes a new attachment when its last has ended for lack of a saved write, unless a salvage has ended its reservation (bug 4281). So a VM that runs through a restore isn't told.
+- `disk detach --if-down` takes the disk of a node that works, for the minute that its probation may last (bug 4282).
 - Each time that CSI misses a volume by its name, it lists every disk. That includes each repeat of a delete.
 - The audit backdates a node's own exit by 10 s, which excuses whatever happened in them.

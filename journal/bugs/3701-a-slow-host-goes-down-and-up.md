@@ -30,7 +30,7 @@ The node judges this itself, so no message changes, and a restart forgets it. It
 
 **What it costs.** A healthy host that is paused or cut off twice within ten minutes stays down 10 s longer, and at worst a minute. After a reboot or a first fall it is up within 2 s, as before.
 A host that stays slow now goes out, and its data is copied afresh.
-So can one that is well again, which can stop a cluster of five: [bug 4160](4160-probation-puts-a-well-host-out.md).
+So could one that was well again, which could stop a cluster of five. [Bug 4160](4160-probation-puts-a-well-host-out.md) and [bug 4282](4282-hiccups-keep-a-host-down.md) have since narrowed these rules.
 
 **Not tried:** changing all of a host's nodes in one epoch, and ranking fewer partitions for each epoch.
 

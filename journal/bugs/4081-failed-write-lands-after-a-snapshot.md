@@ -1,10 +1,6 @@
 # Bug 4081: a write that has failed takes effect after a snapshot has shown it lost
 
-Status: partly fixed.
-
-Harm: data.
-
-Known issue: A write that has failed can still take effect, even though a snapshot that was taken after the error lacks it. That takes a later write which is still waiting, and either covers part of one of its 4 KiB blocks while their gateway is cut off, or waits with it for room on full drives. It never lands on a later write, and the snapshot doesn't change. After an I/O error, read the disk itself to learn what it holds, or use `--outage wait`.
+Status: fixed.
 
 ## How it showed
 
@@ -21,9 +17,9 @@ That breaks D12, if a snapshot's read counts as one that shows a write to be los
 
 `DiskState::resume` appended again every change of the attachment that the new session lacked, whether or not anybody still waited for it. Only writes that were withheld for lack of room were given up, once none was awaited. Another node's takeover for a snapshot leaves the attachment in force.
 
-## Fix
+## The first fix, in 0.4.0
 
-`resume` leaves a lost record out, unless one of these holds:
+`resume` left a lost record out, unless one of these held:
 
 | The record | Why it stays |
 |---|---|
@@ -37,11 +33,38 @@ The scripts are in `failed_writes.rs`. Six of them fail without the fix. A seven
 
 A wrong guess: the first scripts sent the later write 24 s into the cut. By then the writer had deposed itself, so that write had no record, and the expected failure passed. They now send it after 10 ms, and give the first write up after 1 s.
 
-## What is left
+## What that left
 
-Each has an expected failure. Neither fix was tried, since a mistake in either could lose an answered write, and the release was about to be frozen.
+An outside test of recorded requests, by a model, showed both listed remainders on real nodes, in 4 runs of 4 each, and a wider one.
 
-| Case | Why it is left | A possible fix |
-|---|---|---|
-| An awaited write has a record with an edge in a block of the failed one (`failed_writes.rs`). | That record has the failed write's bytes, so leaving the earlier record out wouldn't remove them. Filling the edge again needs a read, and `resume` can't wait. | Make the awaited write again from its own bytes, ahead of every later write to its blocks. |
-| The keepers are full, and the failed write is withheld together with an awaited one (`full_vms.rs`). | A snapshot passes withheld writes, and they are given up only when none is awaited. No takeover need lie between the error and the snapshot. | Apply the same three rules to the withheld records whenever a write ends, and in `resume`. |
+| Case | Why |
+|---|---|
+| An awaited write has an edge in a block of the failed one. | The failed record was kept whole, and the awaited one had its bytes too. |
+| It shares no block with it, but a second failed write links them. | That one's record was kept whole, with what it had been filled out from. The known issue had denied this case. |
+| The keepers are full, and any other write is awaited. About 90 writes that had got `ENOSPC` landed. | Withheld records were all appended, unless nothing at all was awaited. |
+
+Writing the model gave two more, which scripts then showed. A failed write was kept whole for the sake of one block that it had logged for the next. And an awaited write landed with the bytes that it had logged for a next one that had failed.
+
+## The second fix
+
+One function now makes every record that was never committed again, at the moment when it is appended (`gateway/src/state/remake.rs`). Records that were ever committed are appended as they were.
+
+| The record is of | It becomes |
+|---|---|
+| an awaited write | the same, but an edge is filled out anew if a record that was left out or refilled had changed its block, or if it has bytes of a next write that has failed |
+| a failed write that logged the first block of an awaited one | that block alone, filled out anew with the awaited write's bytes |
+| any other failed write | nothing |
+
+Filling a block out may need a read, and `resume` can't wait. So the records are then withheld, as they are on full drives, until the session's task has read the block. Serials stay as they were.
+
+A write that has no record yet now keeps an edge only within the session that it was read in. That replaces two counters, and settles a lead: `resume` could withhold a trim that an edge had been filled out from, and change neither counter. That case was only read, and has no script of its own.
+
+| Option | |
+|---|---|
+| Send each awaited write back through the order, as a new write | Only thought through. It would do away with withheld records, but a VM's connection judges by serials whether a write has landed, and these would change under it. |
+| Read the blocks before the new session serves anything | Only thought through. A takeover would wait for holders, and full drives would still need the same code. |
+| Drop withheld records as each write fails | Only thought through. It must remember, across sessions, which edges are stale. Judging at the append needs no state. |
+
+**Cost.** None on a write's path: its bytes were held until its answer anyway. After a takeover, an unaligned write that had no record reads its edges again. If a write has failed beside an awaited unaligned one, the disk's writes wait for one read. If that block can't be read, they wait until the awaited write fails, which under `--outage wait` is never.
+
+**Tests.** The model `failed_writes` has three writes, two takeovers and eight rules, and a counterexample without any one of them. Five scripts in `failed_writes.rs` and two in `full_vms.rs` failed before this fix.

@@ -1,12 +1,8 @@
 # Bug 4160: a host that is well again is kept down until it goes out, and two more failures then stop five hosts
 
-Status: open.
+Status: fixed.
 
-Harm: stop.
-
-Known issue: **Hosts and drives.** A host that was paused or cut off twice within ten minutes stays down for 10 to 60 s after it is well. In a cluster of five, if two others fail in that time, requests wait about 3 s. If the first is `out` by then, disks stop although three hosts are running. Nothing is lost. Bring one of the two back. A short `--repair-after` makes this more likely. No test repeats it.
-
-This is a regression, from the fix of [bug 3701](3701-a-slow-host-goes-down-and-up.md).
+This was a regression, from the fix of [bug 3701](3701-a-slow-host-goes-down-and-up.md).
 
 ## How it showed
 
@@ -33,9 +29,17 @@ That leaves four voters, of which two are dead, and no epoch was agreed until on
 
 By reading, the default is affected too, if a host's second or later fall lasts over four minutes, and two others die during its probation. That wasn't run.
 
-## Possible fixes
+An outside test of recorded requests, by a model, later showed it with pauses too, in 4 runs of 4.
 
-None was tried, since the release was frozen.
+## Fix
 
-- No probation unless five other hosts are up. That would end the wait too.
-- No probation for a node that is out, or is about to be. A slow host would then come and go again, once in each `--repair-after`.
+- There is no probation unless five other hosts are up. With fewer, two failures could stop a log or the voters.
+- Probation lasts no longer than `--repair-after`. So a node that is well as soon as it has fallen is up within the 5 s that it has beyond that.
+
+Sparing every node that is about to go out was only thought through: a slow host would come and go once in each `--repair-after`, and never be repaired. So a node whose later fall lasts for nearly all of that time can still go out while it is well, in a cluster that can spare it. That costs a repair.
+
+**Cost.** In a cluster of five hosts, a slow one comes and goes as it did in 0.3.0.
+
+## Tests
+
+`a_node_that_keeps_falling_is_up_at_once_unless_five_other_hosts_are` had waits of 0, 10 and 20 s before the fix. In `a_node_that_is_well_again_is_not_kept_down_until_it_goes_out`, the node went out. Bug 3701's tests are unchanged.
