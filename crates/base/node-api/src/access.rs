@@ -36,7 +36,7 @@ pub struct TokenInfo {
 
 impl TokenInfo {
     pub fn reaches(&self, disk: &str) -> bool {
-        self.prefix.as_ref().is_none_or(|prefix| disk.starts_with(prefix))
+        self.prefix.as_ref().is_none_or(|prefix| crate::prefix_reaches(prefix, disk))
     }
 }
 

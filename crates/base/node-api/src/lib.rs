@@ -16,6 +16,7 @@ mod group;
 mod history;
 mod listing;
 mod load;
+mod made_up;
 mod mirror;
 mod names;
 mod next_step;
@@ -47,6 +48,10 @@ pub use listing::{
     SNAPSHOTS_PER_PAGE_MAX, SnapshotFilter, UsageMode, check_labels, check_new_labels,
 };
 pub use load::{DiskLoad, DiskTraffic, LoadFilter, LoadOrder, Loads};
+pub use made_up::{
+    DELETED_SUFFIX, DRAFT_ID_DIGITS, IMPORTING_SUFFIX, RECOVERED_STEM, RESTORING_SUFFIX, STEM_LENGTH_MAX,
+    parse_made_up_name, prefix_reaches,
+};
 pub use mirror::{MirrorCommand, MirrorInfo};
 pub use names::{DISK_SIZE_MAX, check_export_name, check_name, check_size, is_snapshot};
 pub use next_step::NextStep;

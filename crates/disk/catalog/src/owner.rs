@@ -7,7 +7,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::FutureExt;
 use kelpie_env::sabotage::{Rule, garbled};
-use kelpie_env::{Bound, Rt, Signal, race};
+use kelpie_env::{Bound, Instant, Rt, Signal, race};
 use kelpie_epoch::{State, View};
 use kelpie_log::{Deposed, Payload, Replay, Unreplayable, Writer};
 use kelpie_types::{LogId, NodeId, Position, codec};
@@ -52,8 +52,12 @@ enum Claim<'a> {
 impl Owned {
     /// The writer must have been confirmed since the query arrived.
     async fn answer(&self, rt: &Rt, query: &Query) -> Result<Answer, Deposed> {
+        let mut can_fence = false;
         if let Some(change) = query.change() {
             self.writer.admit(change.claim()).await?;
+            // Full keepers take no label, and one that they refuse would hold up a delete.
+            let is_due = self.shard.borrow().fence_before(change, || 0).is_some();
+            can_fence = is_due && self.writer.has_room(kelpie_log::Claim::Grow, codec::size(change)).await;
         }
         // What a customer has is counted twice, so it gets more only while it has less than is left.
         let rationed;
@@ -71,15 +75,26 @@ impl Owned {
             rt.reached(Bound::DisksPerShard);
             return self.commit().await.map(|()| Answer::Full);
         }
-        let answer = self.shard.borrow_mut().answer(query);
-        if let Query::Change(change) = query {
-            let head = codec::encode(change);
-            self.logged.update(|logged| logged + head.len());
-            self.newest.set(self.writer.append(Payload { head, body: Bytes::new() }));
-            self.changed.notify();
-        }
+        let answer = match query {
+            Query::Change(change) => {
+                let fence = self.shard.borrow().fence_before(change, || rt.random());
+                if let Some(fence) = fence.filter(|_| can_fence) {
+                    self.append(&fence);
+                }
+                self.append(change)
+            }
+            query => self.shard.borrow_mut().answer(query),
+        };
         self.commit().await?;
         Ok(answer)
+    }
+
+    fn append(&self, change: &Change) -> Answer {
+        let (answer, head) = (self.shard.borrow_mut().apply(change), codec::encode(change));
+        self.logged.update(|logged| logged + head.len());
+        self.newest.set(self.writer.append(Payload { head, body: Bytes::new() }));
+        self.changed.notify();
+        answer
     }
 
     /// Waits until a record that full keepers have refused is holding up all later ones, even a deletion's.
@@ -286,6 +301,12 @@ impl Catalog {
     pub fn served(&self) -> Vec<LogId> {
         let owned = self.owned.borrow();
         owned.iter().filter(|(_, owned)| !owned.writer.is_deposed()).map(|(&shard, _)| shard).collect()
+    }
+
+    /// Whether this node owns the shard, and its keepers say so by the deadline.
+    pub async fn is_serving(&self, shard: LogId, deadline: Instant) -> bool {
+        let Some(owned) = self.owned.borrow().get(&shard).cloned() else { return false };
+        matches!(self.peers.rt().deadline(deadline, owned.writer.confirm()).await, Ok(Ok(_)))
     }
 
     /// In those shards: how many disks are in the trash, and how many of them should have gone.

@@ -57,6 +57,11 @@ impl Meta {
                 || matches!(action, Action::DeleteSnapshot { .. } | Action::Mirror(_)))
     }
 
+    /// Whether the action leaves the disk listed, but takes its name away. Its own record ends only older deletes.
+    pub fn loses_name_by(&self, action: &Action) -> bool {
+        matches!(action, Action::Trash(_) | Action::DeleteKeepingSnapshots) && self.check_is_live().is_ok()
+    }
+
     pub(crate) fn vet_for_trash(&self, action: &Action) -> Result<(), Refusal> {
         let snapshots = || self.visible_snapshots().count() as u64;
         match (action, self.trash()) {

@@ -120,7 +120,8 @@ pub enum Action {
     },
     /// No other clone lacks its hold.
     HoldsRecovered,
-    /// A writer couldn't replay the log, and so refused every command. It ends all older tickets.
+    /// It ends all older tickets. A writer couldn't replay the log, and so refused every command, or the next record takes
+    /// the disk's name away.
     Stopped,
     ReservationV9(ChangeV9),
     /// The live inode's patches become stored pages.

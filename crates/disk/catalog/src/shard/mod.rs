@@ -23,7 +23,7 @@ pub(crate) use groups::GroupChange;
 pub use groups::GroupFate;
 use ids::Ids;
 pub use ids::is_among;
-use kelpie_node_api::{DiskSummary, Error, Refusal};
+use kelpie_node_api::{DiskSummary, Error, RECOVERED_STEM, Refusal};
 use kelpie_types::{Branch, DiskId, DiskLayout, LogId, Novelty, Position, Recent};
 pub use recall::Recalled;
 use serde::{Deserialize, Serialize};
@@ -34,8 +34,6 @@ use crate::client::{shard_of_disk, shard_of_name};
 use crate::messages::{Answer, Change, Draft, Fate, Link, Listed, Listing, Query};
 
 const DELETIONS_REMEMBERED: usize = 64;
-/// How the name of a disk begins that has lost its own.
-const RECOVERED: &str = "recovered";
 
 /// The subject under which a refusal to create a disk is remembered among the removals. No disk has this name.
 fn refusal_of(name: &str) -> String {
@@ -455,7 +453,7 @@ impl Shard {
         }
         self.ids.account_for(disk);
 
-        draft.name = self.made_up_name(disk, RECOVERED);
+        draft.name = self.made_up_name(disk, RECOVERED_STEM);
         self.list(draft.name.clone(), disk);
         let entry = Entry::new(Phase::Listed, draft, listing.clone());
         let replaced = self.entries.insert(disk, entry);

@@ -7,11 +7,11 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use kelpie_node_api::{DELETED_LABEL, DiskSummary, Error, Labels, Refusal, check_labels};
+use kelpie_node_api::{DELETED_LABEL, DiskSummary, Error, Labels, RECOVERED_STEM, Refusal, check_labels};
 use kelpie_types::{DiskId, Novelty, Recent, codec};
 use serde::{Deserialize, Serialize};
 
-use super::{Chore, Phase, RECOVERED, Shard};
+use super::{Chore, Phase, Shard};
 use crate::messages::{Change, Found, Link, NamingChange};
 
 #[derive(Default, PartialEq, Serialize, Deserialize)]
@@ -266,7 +266,7 @@ impl Shard {
 
     fn disown(&mut self, link: Link) {
         if self.name_by(link).is_some() {
-            self.give_made_up_name(link.disk, RECOVERED);
+            self.give_made_up_name(link.disk, RECOVERED_STEM);
         }
     }
 

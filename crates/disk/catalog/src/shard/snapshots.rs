@@ -6,17 +6,16 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use kelpie_node_api::{Labels, Trash};
+use kelpie_node_api::{DELETED_SUFFIX, Labels, STEM_LENGTH_MAX, Trash};
 use kelpie_types::{DiskId, codec};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::{Entry, Phase, Shard};
+use crate::messages::{Change, NamingChange};
 
 /// So many fit in a query, beside a listing.
 const TERMS_MAX: usize = 256;
-/// It leaves room in a name for [`Shard::made_up_name`]'s numbers.
-const STEM_LENGTH_MAX: usize = 90;
 
 /// The hash of a label's key, or of its key and value.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -73,6 +72,12 @@ impl SnapshotDigest {
         self.trash.as_ref().map(|trash| trash.id)
     }
 
+    /// Whether the disk has been deleted since, and so is to give up its name.
+    fn takes_name_after(&self, before: &Self) -> bool {
+        let was_deleted = before.are_all_that_is_left || before.trash.is_some();
+        (self.are_all_that_is_left && !was_deleted) || (self.trash.is_some() && self.stay() != before.stay())
+    }
+
     fn may_have(&self, wanted: &[Term]) -> bool {
         match &self.terms {
             Terms::Only(terms) => wanted.iter().all(|term| terms.contains(term)),
@@ -89,6 +94,23 @@ impl Shard {
         self.newer.digests.get(&disk).is_some_and(|digest| digest.are_all_that_is_left)
     }
 
+    /// What the log must get just before this change. If that takes a disk's name away, it is a labelling that changes
+    /// nothing, and so only ends the tickets that were taken under the name.
+    pub fn fence_before(&self, change: &Change, ticket: impl FnOnce() -> u64) -> Option<Change> {
+        let &Change::UpdateWithSnapshots { disk, ref digest, .. } = change else { return None };
+        let before = self.newer.digests.get(&disk).unwrap_or(const { &SnapshotDigest::NONE });
+        (self.phase(disk) == Some(Phase::Listed) && digest.takes_name_after(before)).then(|| {
+            let (ticket, seen) = (ticket(), self.naming.commands.count());
+            Change::Naming(NamingChange::Label {
+                disk,
+                ticket,
+                seen,
+                labels: BTreeMap::new(),
+                room: u64::MAX,
+            })
+        })
+    }
+
     /// `room` is how large all the digests may be. A listing can't be refused, so past that it only gets vaguer.
     pub(super) fn note_snapshots(&mut self, disk: DiskId, digest: &SnapshotDigest, room: u64) {
         let before = self.newer.digests.remove(&disk).unwrap_or(SnapshotDigest::NONE);
@@ -103,11 +125,10 @@ impl Shard {
         let fits = (codec::size(&self.newer.digests) + codec::size(digest)) as u64 <= room;
         let terms = if fits { digest.terms.clone() } else { Terms::Any };
         self.newer.digests.insert(disk, SnapshotDigest { terms, ..digest.clone() });
-        let was_deleted = before.are_all_that_is_left || before.trash.is_some();
-        if (digest.are_all_that_is_left && !was_deleted) || (digest.trash.is_some() && is_other_stay) {
+        if digest.takes_name_after(&before) {
             // It begins as it did, so that the same tokens reach it.
             let stem: String = self.entries[&disk].draft.name.chars().take(STEM_LENGTH_MAX).collect();
-            self.give_made_up_name(disk, &format!("{stem}.deleted"));
+            self.give_made_up_name(disk, &format!("{stem}.{DELETED_SUFFIX}"));
         }
     }
 

@@ -71,6 +71,11 @@ impl Disk {
             }
             let Decision { verdict, record } = proposal.decide(obstacle, state.head(), &session.rt);
             let before = state.head().reservation.clone();
+            // A repeat of an older command would find no such disk, so its refusal could be on no record. This comes
+            // first, since a takeover may keep it alone. Full keepers would refuse a `Renaming`, and so the delete.
+            if verdict == Ok(Verdict::Append) && state.head().loses_name_by(action) {
+                state.append_action(Action::Stopped);
+            }
             let position = record.map(|record| state.append_command(record));
             // Keepers' checkpoints tell what a node's loss would stop, even when the disk has no writer.
             if let Some(position) =

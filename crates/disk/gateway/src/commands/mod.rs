@@ -188,8 +188,9 @@ impl Disk {
         let committed = session.state().committed_guests();
         meta.guests.last_writer = committed.last_writer;
         meta.guests.relay_writes = committed.relay_writes;
-        // Else the name would be listed, and taken, for a disk that is said not to exist.
-        if meta.is_deleted() {
+        // Else the name would be listed, and taken, for a disk that is said not to exist. And a ticket could be had
+        // under it that is later than the record which ends them.
+        if meta.is_deleted() || meta.trash().is_some() {
             session.catalog_informed(meta.unlisted).await?;
         }
         Ok(Description { meta, settled: base.through, pending, dirty_slots, is_out_of_space, attached_to })

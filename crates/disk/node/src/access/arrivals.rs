@@ -16,7 +16,7 @@ use kelpie_epoch::State;
 use kelpie_gateway::Settle;
 use kelpie_node_api::{
     Arrival, ArrivingDisk, Error, Grantee, LeavingDisk, Machine, Protocol, Refusal, ReservationCommand,
-    ReservedExport, SocketExport, Ticket, is_snapshot,
+    ReservedExport, SocketExport, Ticket, is_snapshot, prefix_reaches,
 };
 use kelpie_peers::{AnyWay, Call, Handling, Kind};
 use kelpie_types::NodeId;
@@ -119,12 +119,7 @@ impl Arrivals {
             let from = leaving.iter().find(|it| it.place == disk.place).ok_or_else(|| missing(disk))?;
             let SocketExport { reserved, snapshot } =
                 SocketExport::parse(&from.export).ok_or_else(|| replaced(disk))?;
-            if let Some(prefix) = prefix {
-                let names = self.cx.catalog.names(vec![reserved.disk], self.cx.deadline()).await;
-                if !names.get(&reserved.disk).ok_or(Error::Unavailable)?.starts_with(prefix) {
-                    return Err(Refusal::NoSuchDisk.into());
-                }
-            }
+            self.cx.check_is_within(reserved.disk, prefix, self.cx.deadline()).await?;
             let Some(id) = snapshot else {
                 return self.continue_part(&arrival.domain, &from.name, reserved, disk, asker()).await;
             };
@@ -155,6 +150,8 @@ impl Arrivals {
         loop {
             // First, so that any later change to the reservation supersedes the command.
             let disk_seen = self.cx.gateway.commands_seen(disk, deadline).await?;
+            let prefix = asker.as_ref().and_then(|it| it.prefix.as_deref());
+            self.cx.check_is_within(disk, prefix, deadline).await?;
             let meta = self.cx.gateway.describe(disk, Settle::No, deadline).await?.meta;
             if !meta.is_held_by(owner, token) {
                 return Err(meta.part_for(token).map_or_else(|| replaced(arriving), |_| misowned(arriving)));
@@ -179,7 +176,7 @@ impl Arrivals {
     async fn find_source(&self, arrival: &Arrival, prefix: Option<&str>) -> Result<Vec<LeavingDisk>, Error> {
         let deadline = self.cx.deadline();
         // A refusal tells where the disks are, so only the caller's own are looked up.
-        let is_own = |name: &str| prefix.is_none_or(|prefix| name.starts_with(prefix));
+        let is_own = |name: &str| prefix.is_none_or(|prefix| prefix_reaches(prefix, name));
         let disks = arrival.disks.iter().filter(|disk| !is_snapshot(&disk.name) && is_own(&disk.name));
         let found =
             join_all(disks.map(|disk| self.cx.find_disk(&disk.name, self.cx.rt().now() + SILENCE))).await;

@@ -8,7 +8,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use kelpie_env::{Instant, Signal};
-use kelpie_node_api::{Error, Grantee, Refusal};
+use kelpie_node_api::{Error, Grantee, Refusal, prefix_reaches};
 use kelpie_types::DiskId;
 use tokio::sync::watch;
 
@@ -70,7 +70,7 @@ impl Grants {
         let reaches = async |prefix: &str| {
             let name = self.cx.catalog.names(vec![disk], deadline).await.remove(&disk);
             match name {
-                Some(name) => Ok(name.starts_with(prefix)),
+                Some(name) => Ok(prefix_reaches(prefix, &name)),
                 None if self.cx.catalog.fate(disk, deadline).await == Ok(kelpie_catalog::Fate::Dead) => {
                     Ok(false)
                 }
@@ -121,7 +121,8 @@ impl Grants {
                 self.cx.catalog.names(asked.iter().map(|it| it.0).collect(), self.cx.deadline()).await;
             self.open.borrow_mut().retain(|it| {
                 let name = names.get(&it.disk).filter(|_| asked.contains(&(it.disk, it.grantee.tenant)));
-                name.zip(it.grantee.prefix.as_deref()).is_none_or(|(name, prefix)| name.starts_with(prefix))
+                name.zip(it.grantee.prefix.as_deref())
+                    .is_none_or(|(name, prefix)| prefix_reaches(prefix, name))
             });
         }
     }

@@ -8,9 +8,9 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use kelpie_env::Signal;
-use kelpie_node_api::{Grantee, GuestSocket, Listeners, is_snapshot};
+use kelpie_node_api::{Grantee, GuestSocket, Listeners, SocketExport, is_snapshot, prefix_reaches};
 use kelpie_peers::{Call, Handling, Kind};
-use kelpie_types::{NodeId, codec};
+use kelpie_types::{DiskId, NodeId, codec};
 use serde::{Deserialize, Serialize};
 
 use crate::access::grants::Grants;
@@ -64,7 +64,7 @@ impl SocketGrants {
         from: NodeId,
         CheckCustomersSocket(check, prefix): CheckCustomersSocket,
     ) -> Result<(), String> {
-        self.check_share_of_sockets(&prefix, &check.socket, false)?;
+        self.check_share_of_sockets(&prefix, check.disk, &check.socket, false)?;
         self.sockets.clone().check_socket(from, check).await
     }
 
@@ -73,23 +73,25 @@ impl SocketGrants {
     pub fn check_share_of_sockets(
         &self,
         prefix: &str,
+        disk: DiskId,
         socket: &GuestSocket,
         for_snapshot: bool,
     ) -> Result<(), String> {
         let listeners = self.sockets.listeners()?;
         let mut all = listeners.listening();
         all.retain(|it| is_snapshot(&it.disk) == for_snapshot);
-        // Only the disk that has the path can be given it again.
-        if all.iter().any(|it| it.socket == *socket) {
+        // The disk that has the path can be given it again. Any other would get it once that one has been detached.
+        let is_disks = |export| SocketExport::parse(export).is_some_and(|it| it.reserved.disk == disk);
+        if all.iter().any(|it| it.socket == *socket && is_disks(&it.export)) {
             return Ok(());
         }
-        if let Some(claimant) = listeners.claimant(socket).filter(|it| !it.starts_with(prefix)) {
+        if let Some(claimant) = listeners.claimant(socket).filter(|it| !prefix_reaches(prefix, it)) {
             return Err(format!(
                 "{} is named for {claimant:?}, which doesn't begin with {prefix}",
                 socket.path
             ));
         }
-        let held = all.iter().filter(|it| it.disk.starts_with(prefix)).count();
+        let held = all.iter().filter(|it| prefix_reaches(prefix, &it.disk)).count();
         if held + all.len() < SOCKETS_MAX {
             return Ok(());
         }

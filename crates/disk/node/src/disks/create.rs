@@ -75,6 +75,8 @@ impl Disks {
                 let (meta, snapshot) = gateway.stored_snapshot(parent, snapshot_name, deadline).await?;
                 (meta, Some(snapshot))
             };
+            // The ticket is only for the clone's name. The source may have been renamed for somebody else.
+            self.cx.check_is_called(parent, parent_name, deadline).await?;
             let source_size = named.as_ref().map_or(meta.size, |snapshot| snapshot.size);
             let draft = order.draft(Some(origin.clone()), source_size, rt.unix_time())?;
             let hold = async |clone| {

@@ -2,6 +2,9 @@
 //!
 //! A stretch is measured on the steady clocks of a shard's homes, and counts for as long as three of them agree that it
 //! has lasted. So no date matters, and neither do two clocks that race or stand still. Whatever fails only loses time.
+//!
+//! Those clocks run on while the network is down and nobody can undelete. So the shard is tried throughout a stretch, and
+//! whatever time it wasn't seen to serve is taken off.
 
 use std::cell::RefCell;
 use std::collections::BTreeMap;
@@ -22,6 +25,8 @@ use crate::wiring::context::Context;
 
 /// Each stretch costs its shard a checkpoint, and the one under way is lost when the shard changes hands.
 const STRETCH_MAX: Duration = Duration::from_secs(600);
+/// The chores come round this often even when some of them time out. Any more is time in which this node was stuck.
+const GAP_MAX: Duration = Duration::from_secs(5);
 const READ_TIMEOUT: Duration = Duration::from_millis(700);
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -42,6 +47,23 @@ struct Stretch {
     after: u64,
     began: Instant,
     readings: Readings,
+    last_served: Instant,
+    /// The shard has failed a try since then.
+    has_failed: bool,
+    downtime: Duration,
+}
+
+impl Stretch {
+    fn note_service(&mut self, now: Instant) {
+        let allowed = if self.has_failed { Duration::ZERO } else { GAP_MAX };
+        self.downtime += (now - self.last_served).saturating_sub(allowed);
+        (self.last_served, self.has_failed) = (now, false);
+    }
+
+    /// By this node's clock, which only says when to read the others.
+    fn uptime(&self) -> Duration {
+        (self.last_served - self.began).saturating_sub(self.downtime)
+    }
 }
 
 pub(crate) struct TrashTimer {
@@ -73,22 +95,28 @@ impl TrashTimer {
     /// Ends the stretch that comes `after` that one, once it is long enough, and begins the next.
     pub async fn time(&self, shard: LogId, mut after: u64, wanted: Duration, deadline: Instant) {
         let last = self.under_way.borrow_mut().remove(&shard).filter(|stretch| stretch.after == after);
-        match last {
-            Some(stretch) if self.cx.rt().now() - stretch.began < wanted.min(STRETCH_MAX) => {
+        if let Some(mut stretch) = last {
+            match self.cx.catalog.is_serving(shard, deadline).await {
+                true => stretch.note_service(self.cx.rt().now()),
+                false => stretch.has_failed = true,
+            }
+            if stretch.has_failed || stretch.uptime() < wanted.min(STRETCH_MAX) {
                 return drop(self.under_way.borrow_mut().insert(shard, stretch));
             }
-            Some(Stretch { readings, .. }) => {
-                let passed = least_passed(&readings, &self.read_clocks(shard).await);
-                let Ok(last) = self.cx.catalog.time_trash(shard, after, passed, deadline).await else {
-                    return;
-                };
-                after = last;
-            }
-            None => {}
+            let passed = least_passed(&stretch.readings, &self.read_clocks(shard).await);
+            // This node may have been paused just now.
+            stretch.note_service(self.cx.rt().now());
+            let passed = passed.saturating_sub(stretch.downtime);
+            let Ok(last) = self.cx.catalog.time_trash(shard, after, passed, deadline).await else { return };
+            after = last;
         }
+        let last_served = self.cx.rt().now();
         let readings = self.read_clocks(shard).await;
         if readings.len() >= COPIES {
-            self.under_way.borrow_mut().insert(shard, Stretch { after, began: self.cx.rt().now(), readings });
+            let (began, downtime) = (self.cx.rt().now(), Duration::ZERO);
+            let mut stretch = Stretch { after, began, readings, last_served, has_failed: false, downtime };
+            stretch.note_service(began);
+            self.under_way.borrow_mut().insert(shard, stretch);
         }
     }
 

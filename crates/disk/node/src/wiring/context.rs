@@ -11,9 +11,9 @@ use kelpie_epoch::View;
 use kelpie_gateway::Gateway;
 use kelpie_log::Logs;
 use kelpie_membership::{Membership, OrderTicket, Request, RequestError};
-use kelpie_node_api::{DiskSummary, Error, Refusal, Ticket, check_name};
+use kelpie_node_api::{DiskSummary, Error, Refusal, Ticket, check_name, prefix_reaches};
 use kelpie_peers::Peers;
-use kelpie_types::NodeId;
+use kelpie_types::{DiskId, NodeId};
 
 use super::holder_thread::HolderThread;
 use super::keeper_thread::RemoteKeeper;
@@ -66,6 +66,28 @@ impl Context {
     pub async fn find_disk(&self, name: &str, deadline: Instant) -> Result<DiskSummary, Error> {
         check_name(name)?;
         Ok(self.catalog.look_up(name, deadline).await?.ok_or(Refusal::NoSuchDisk)?)
+    }
+
+    /// For a step that goes by a disk's id, once it has read the disk's count of commands. A rename that this doesn't
+    /// show has yet to reach the disk's log, and will supersede the step there.
+    pub async fn check_is_called(&self, disk: DiskId, name: &str, deadline: Instant) -> Result<(), Error> {
+        let (found, _) = self.catalog.look_up_for_ticket(name, deadline).await?;
+        if found.is_some_and(|it| it.id == disk.0) { Ok(()) } else { Err(Refusal::NoSuchDisk.into()) }
+    }
+
+    /// The same for a step that has no name, and only needs the disk to be within the prefix of the token that asks.
+    pub async fn check_is_within(
+        &self,
+        disk: DiskId,
+        prefix: Option<&str>,
+        deadline: Instant,
+    ) -> Result<(), Error> {
+        let Some(prefix) = prefix else { return Ok(()) };
+        let name = self.catalog.names(vec![disk], deadline).await.remove(&disk).ok_or(Error::Unavailable)?;
+        if !prefix_reaches(prefix, &name) {
+            return Err(Refusal::NoSuchDisk.into());
+        }
+        self.check_is_called(disk, &name, deadline).await
     }
 
     pub fn blank_ticket(&self, name: &str) -> Ticket {

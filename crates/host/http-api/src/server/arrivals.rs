@@ -4,12 +4,13 @@ use axum::extract::State;
 use axum::{Extension, Json};
 use kelpie_client::Fault;
 use kelpie_client::protocol::fault::Failure;
-use kelpie_node_api::{Arrival, Control, ReservationCommand, Role, Ticket, TokenInfo};
+use kelpie_node_api::{Arrival, Control, ReservationCommand, Role, TokenInfo, is_device_owner};
 
 use super::link::Link;
 use super::policy;
 use super::routes::{Answer, Node};
 use super::strict::Body;
+use super::tickets::CheckedTicket;
 
 /// Gives the node that is asked what a libvirt domain has at the host that is migrating it away. libvirt's hook calls it.
 #[utoipa::path(post, path = "/v1/node/arrivals", request_body = Arrival,
@@ -47,7 +48,7 @@ pub(super) async fn check_is_agreed<N: Control>(
     caller: &TokenInfo,
     name: &str,
     command: &ReservationCommand,
-    ticket: Ticket,
+    ticket: CheckedTicket,
 ) -> Result<(), Fault> {
     let (disk, may_be_free) = match (caller.role, command, name.split_once('@')) {
         (Role::VmHost, ReservationCommand::Migrate { .. }, None) => (name.to_owned(), false),
@@ -62,9 +63,11 @@ pub(super) async fn check_is_agreed<N: Control>(
     };
     let details = link.ask(|node| async move { node.disk(&disk).await }).await??;
     let is_agreed = details.reservation.map_or(may_be_free, |held| {
-        held.nodes.iter().any(|part| Some(&part.node) == caller.node.as_ref() && !part.is_ended)
+        // A device's part was never agreed to, and a repeat would tell its export.
+        (may_be_free || !held.owner.as_deref().is_some_and(is_device_owner))
+            && held.nodes.iter().any(|part| Some(&part.node) == caller.node.as_ref() && !part.is_ended)
     });
-    if is_agreed && ticket.disk == Some(details.id) {
+    if is_agreed && ticket.get().disk == Some(details.id) {
         return Ok(());
     }
     let why = format!(

@@ -7,8 +7,9 @@ use kelpie_client::protocol::fault::Failure;
 use kelpie_node_api::{Control, MappedDevice, TokenInfo, check_name};
 
 use super::policy;
-use super::routes::{Answer, Node, check_tickets_disk};
+use super::routes::{Answer, Node};
 use super::strict::Body;
+use super::tickets::CheckedTicket;
 
 /// The second step of mapping a disk as a block device on a node's host, or of unmapping it, which answers `null`.
 #[utoipa::path(post, path = "/v1/disks/{name}/device", params(("name" = String, Path)), request_body = ChangeDevice,
@@ -21,6 +22,6 @@ pub(super) async fn change_device<N: Control>(
 ) -> Answer<Option<MappedDevice>> {
     check_name(&name)?;
     policy::check_device(&caller, &command)?;
-    check_tickets_disk(&link, &caller, &name, ticket).await?;
+    let ticket = CheckedTicket::new(&link, &caller, &name, ticket).await?.get();
     Ok(Json(link.tell(move |node| async move { node.change_device(&name, command, ticket).await }).await??))
 }

@@ -2,15 +2,16 @@
 
 use std::fmt::{self, Display};
 
-use axum::Json;
 use axum::extract::{Path, State};
 use axum::http::header::CONTENT_TYPE;
 use axum::response::IntoResponse;
+use axum::{Extension, Json};
 use kelpie_client::Fault;
 use kelpie_client::protocol::bodies::SILENT_VOTERS;
 use kelpie_client::protocol::fault::Failure;
 use kelpie_node_api::{
-    Control, DiskFilter, DiskLoad, Event, LoadFilter, Loads, Space, TrafficSample, UsageMode, check_name,
+    Control, DiskFilter, DiskLoad, Event, LoadFilter, Loads, Space, TokenInfo, TrafficSample, UsageMode,
+    check_name,
 };
 use serde::Deserialize;
 use utoipa::IntoParams;
@@ -41,10 +42,14 @@ pub(super) struct OfNode {
 /// What is usable, used, promised to disks and kept by snapshots, and how many hosts can be lost.
 #[utoipa::path(get, path = "/v1/space", params(Measuring),
     responses((status = 200, body = Space), (status = "default", body = Failure)))]
-pub(super) async fn space<N: Control>(State(link): Node<N>, Query(query): Query<Measuring>) -> Answer<Space> {
+pub(super) async fn space<N: Control>(
+    State(link): Node<N>,
+    Extension(caller): Extension<TokenInfo>,
+    Query(query): Query<Measuring>,
+) -> Answer<Space> {
     let filter = DiskFilter { usage: query.usage.unwrap_or(UsageMode::Wait), ..DiskFilter::default() };
     let status = link.ask(|node| async move { node.status().await });
-    let (status, disks) = futures::try_join!(status, link.list_disks(filter))?;
+    let (status, disks) = futures::try_join!(status, link.list_disks(&caller, filter))?;
     Ok(Json(Space::of(&status, &disks.items)))
 }
 

@@ -11,7 +11,10 @@ use axum::body::{Body, Bytes};
 use axum::http::header::{CONTENT_LENGTH, CONTENT_TYPE};
 use axum::response::{IntoResponse, Response};
 use kelpie_client::Fault;
-use kelpie_node_api::{Control, DiskFilter, DiskSummary, Share, Shares, Tenant, UsageMode};
+use kelpie_node_api::{
+    Control, DiskFilter, DiskSummary, Error, FoundSnapshot, Share, Shares, SnapshotFilter, Tenant, TokenInfo,
+    UsageMode,
+};
 use serde::Serialize;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc};
 use tokio::time::{sleep, timeout};
@@ -109,24 +112,78 @@ async fn feed(json: Vec<u8>, sender: mpsc::Sender<Result<Bytes, Infallible>>, ro
     }
 }
 
+/// A page of up to `size` items, of those that the caller reaches. `find` gives a page of all, after some name. A made-up name
+/// may begin with a prefix that doesn't reach it, and a page that came short for that would look like the last.
+async fn fill_page<T>(
+    size: usize,
+    mut after: Option<String>,
+    name_of: impl Fn(&T) -> String,
+    caller: &TokenInfo,
+    find: impl AsyncFn(Option<String>) -> Result<Vec<T>, Error>,
+) -> Result<Vec<T>, Error> {
+    let mut page = Vec::new();
+    loop {
+        let mut found = find(after).await?;
+        let is_last = found.len() < size;
+        after = found.last().map(&name_of);
+        found.retain(|item| caller.prefix.is_none() || caller.reaches(&name_of(item)));
+        match page.is_empty() {
+            true => page = found,
+            false => page.append(&mut found),
+        }
+        if is_last || page.len() >= size {
+            page.truncate(size);
+            return Ok(page);
+        }
+    }
+}
+
+async fn find_disks(
+    node: &impl Control,
+    caller: &TokenInfo,
+    filter: DiskFilter,
+) -> Result<Vec<DiskSummary>, Error> {
+    let size = filter.limit.map_or(usize::MAX, |limit| limit as usize);
+    let find = async |after| node.find_disks(&DiskFilter { after, ..filter.clone() }).await;
+    fill_page(size, filter.after.clone(), |disk: &DiskSummary| disk.name.clone(), caller, find).await
+}
+
+pub(super) async fn find_snapshots(
+    node: &impl Control,
+    caller: &TokenInfo,
+    filter: SnapshotFilter,
+) -> Result<Vec<FoundSnapshot>, Error> {
+    let find = async |after| node.find_snapshots(&SnapshotFilter { after, ..filter.clone() }).await;
+    fill_page(filter.page_size(), filter.after.clone(), FoundSnapshot::full_name, caller, find).await
+}
+
 impl<N: Control> Link<N> {
     /// Like [`ask`](Self::ask), in its turn. The job keeps that, since it runs on when its caller hangs up.
-    async fn list_in_turn(&self, filter: DiskFilter) -> Result<List<DiskSummary>, Fault> {
+    async fn list_in_turn(&self, caller: TokenInfo, filter: DiskFilter) -> Result<List<DiskSummary>, Fault> {
         let turn = self.listings.turn().await.ok_or(Fault::Busy)?;
         let list = self.ask(|node| async move {
-            node.find_disks(&filter).await.map(|items| List { items, _turn: Some(turn) })
+            find_disks(&*node, &caller, filter).await.map(|items| List { items, _turn: Some(turn) })
         });
         Ok(list.await??)
     }
 
-    pub async fn list_disks(&self, filter: DiskFilter) -> Result<List<DiskSummary>, Fault> {
-        let find = |filter: DiskFilter| self.ask(|node| async move { node.find_disks(&filter).await });
+    pub async fn list_disks(
+        &self,
+        caller: &TokenInfo,
+        filter: DiskFilter,
+    ) -> Result<List<DiskSummary>, Fault> {
+        let find = |filter: DiskFilter| {
+            let caller = caller.clone();
+            self.ask(|node| async move { find_disks(&*node, &caller, filter).await })
+        };
         if filter.limit.is_none_or(|limit| limit > SHORT_LIST_MAX) {
             let head =
                 DiskFilter { limit: Some(SHORT_LIST_MAX + 1), usage: UsageMode::Skip, ..filter.clone() };
             let is_narrowed = filter.prefix.is_some() || filter.label.is_some() || filter.node.is_some();
             if !is_narrowed || find(head).await??.len() > SHORT_LIST_MAX as usize {
-                return timeout(CALL_LIMIT, self.list_in_turn(filter)).await.unwrap_or(Err(Fault::Busy));
+                return timeout(CALL_LIMIT, self.list_in_turn(caller.clone(), filter))
+                    .await
+                    .unwrap_or(Err(Fault::Busy));
             }
         }
         Ok(find(filter).await??.into())

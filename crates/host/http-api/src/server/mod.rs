@@ -19,6 +19,7 @@ mod routes;
 mod schedules;
 mod session;
 mod strict;
+mod tickets;
 mod tls;
 mod tokens;
 

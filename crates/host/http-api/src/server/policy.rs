@@ -3,7 +3,8 @@
 use axum::http::Method;
 use kelpie_client::Fault;
 use kelpie_node_api::{
-    DeviceCommand, DiskCommand, Elsewhere, GuestSocket, ReservationCommand, Role, TokenInfo, name_at,
+    DeviceCommand, DiskCommand, Elsewhere, GuestSocket, ReservationCommand, Role, STEM_LENGTH_MAX, TokenInfo,
+    is_device_owner, name_at,
 };
 
 /// What a call is about, for a token that is confined to some disks.
@@ -73,6 +74,15 @@ pub(super) fn check_command(caller: &TokenInfo, command: &DiskCommand) -> Result
             check_reaches(caller, parent)
         }
         DiskCommand::Rename { to } => check_reaches(caller, to),
+        // Only an earlier release made such a token.
+        DiskCommand::Trash { .. } | DiskCommand::DeleteKeepingSnapshots
+            if caller.prefix.as_ref().is_some_and(|prefix| prefix.len() > STEM_LENGTH_MAX) =>
+        {
+            let clause = format!(
+                "wouldn't reach the disk afterwards, since its prefix is over {STEM_LENGTH_MAX} bytes; use one with a shorter prefix"
+            );
+            Err(forbidden(caller, clause))
+        }
         _ => Ok(()),
     }
 }
@@ -96,6 +106,17 @@ pub(super) fn check_reservation(caller: &TokenInfo, command: &ReservationCommand
             format!(
                 "reserves and releases only at node {own}, and forces no attach, nor follows a VM from another"
             ),
+        ));
+    }
+    if let ReservationCommand::Attach { owner: Some(owner), .. } | ReservationCommand::Follow { owner, .. } =
+        command
+        && caller.role == Role::VmHost
+        && is_device_owner(owner)
+    {
+        // It would be taken for a repeat of the map, and be told the export of a disk that the kernel has cached.
+        return Err(forbidden(
+            caller,
+            format!("can't attach for {owner:?}, which is a device's owner; give the VM's"),
         ));
     }
     socket.map_or(Ok(()), |socket| check_socket(caller, socket))
@@ -124,7 +145,7 @@ pub(super) fn confine(caller: &TokenInfo, prefix: &mut Option<String>) -> bool {
     if caller.prefix.as_ref().is_some_and(|own| own.starts_with(wanted)) {
         prefix.clone_from(&caller.prefix);
     }
-    caller.reaches(prefix.as_deref().unwrap_or_default())
+    caller.prefix.as_ref().is_none_or(|own| prefix.as_ref().is_some_and(|wanted| wanted.starts_with(own)))
 }
 
 pub(super) fn check_reaches(caller: &TokenInfo, disk: &str) -> Result<(), Fault> {
@@ -133,7 +154,7 @@ pub(super) fn check_reaches(caller: &TokenInfo, disk: &str) -> Result<(), Fault>
 
 fn confined(caller: &TokenInfo) -> Fault {
     let prefix = caller.prefix.as_deref().unwrap_or_default();
-    forbidden(caller, format!("is confined to the disks whose names begin with {prefix}"))
+    forbidden(caller, format!("is confined to the disks whose own names begin with {prefix}"))
 }
 
 fn forbidden(caller: &TokenInfo, clause: String) -> Fault {

@@ -14,9 +14,8 @@ use kelpie_client::protocol::fault::Failure;
 use kelpie_client::{About, Fault, LossPreview};
 use kelpie_node_api::{
     CheckOptions, CheckReport, ClusterCommand, Control, DiskCommand, DiskDetails, DiskFilter, DiskSummary,
-    DiskUrl, DriveCommand, Error, FoundSnapshot, Grant, Health, Location, NodeDrives, NodeMetrics, Refusal,
-    SnapshotFilter, SnapshotGroup, SnapshotInfo, Space, Stakes, Status, Ticket, TokenInfo, check_export_name,
-    check_name,
+    DiskUrl, DriveCommand, FoundSnapshot, Grant, Health, Location, NodeDrives, NodeMetrics, SnapshotFilter,
+    SnapshotGroup, SnapshotInfo, Space, Stakes, Status, Ticket, TokenInfo, check_export_name, check_name,
 };
 use serde::Deserialize;
 use utoipa::openapi::security::{Http, HttpAuthScheme, SecurityScheme};
@@ -26,8 +25,10 @@ use super::guard::{self, Guard};
 use super::link::Link;
 use super::rejection::{self, Rejection};
 use super::strict::{self, Body, Operations, Query};
+use super::tickets::CheckedTicket;
 use super::{
-    arrivals, dashboard, devices, diff, insight, metrics, policy, redact, schedules, session, tokens,
+    arrivals, dashboard, devices, diff, insight, listings, metrics, policy, redact, schedules, session,
+    tokens,
 };
 
 pub(super) type Node<N> = State<Arc<Link<N>>>;
@@ -281,7 +282,7 @@ async fn disks<N: Control>(
     if !policy::confine(&caller, &mut filter.prefix) {
         return Ok(link.listings.reply(Vec::<DiskSummary>::new().into()).await?);
     }
-    let mut disks = link.list_disks(filter).await?;
+    let mut disks = link.list_disks(&caller, filter).await?;
     disks.items.iter_mut().for_each(|disk| redact::parent(&caller, &mut disk.parent));
     Ok(link.listings.reply(disks).await?)
 }
@@ -322,7 +323,9 @@ async fn find_snapshots<N: Control>(
 ) -> Result<Response, Rejection> {
     filter.check()?;
     let found = match policy::confine(&caller, &mut filter.prefix) {
-        true => link.ask(|node| async move { node.find_snapshots(&filter).await }).await??,
+        true => {
+            link.ask(|node| async move { listings::find_snapshots(&*node, &caller, filter).await }).await??
+        }
         false => Vec::new(),
     };
     Ok(link.listings.reply(found.into()).await?)
@@ -363,27 +366,6 @@ async fn ticket<N: Control>(State(link): Node<N>, Path(name): Path<String>) -> A
     Ok(Json(link.ask(|node| async move { node.ticket(&name).await }).await??))
 }
 
-/// A token is confined by the name in the path, but a command goes to the ticket's disk, which its caller can edit.
-/// So that must be the disk that has the name. If it once was, it has been deleted or renamed since.
-pub(super) async fn check_tickets_disk<N: Control>(
-    link: &Link<N>,
-    caller: &TokenInfo,
-    export: &str,
-    ticket: Ticket,
-) -> Result<(), Fault> {
-    if caller.prefix.is_none() || ticket.disk.is_none() {
-        return Ok(());
-    }
-    let name = export.split_once('@').map_or(export, |(disk, _snapshot)| disk).to_owned();
-    let present = link.ask(|node| async move { node.ticket(&name).await }).await??;
-    if present.disk != ticket.disk {
-        return Err(Error::from(Refusal::NoSuchDisk).into());
-    }
-    // Counts from the future would let the command outlast a rename.
-    let was_given = ticket.disk_seen <= present.disk_seen && ticket.catalog_seen <= present.catalog_seen;
-    if was_given { Ok(()) } else { Err(Refusal::Superseded.into()) }
-}
-
 /// A flatten frees nothing until its end, so one that can't end would leave the drives full for every guest. Each step
 /// is checked, since others take room too, and nodes that share a drive each report all of its room.
 async fn check_room_to_flatten<N: Control>(link: &Link<N>, name: String) -> Result<(), Fault> {
@@ -407,7 +389,7 @@ async fn execute<N: Control>(
     if command == DiskCommand::Flatten {
         check_room_to_flatten(&link, name.clone()).await?;
     }
-    check_tickets_disk(&link, &caller, &name, ticket).await?;
+    let ticket = CheckedTicket::new(&link, &caller, &name, ticket).await?.get();
     let prefix = caller.prefix.clone();
     Ok(Json(
         link.tell(
@@ -429,7 +411,7 @@ async fn create_snapshots<N: Control>(
     group.snapshots.iter().try_for_each(|it| policy::check_reaches(&caller, &it.disk))?;
     // One at a time, since each takes one of the caller's share of the calls.
     for member in &group.snapshots {
-        check_tickets_disk(&link, &caller, &member.disk, member.ticket).await?;
+        CheckedTicket::new(&link, &caller, &member.disk, member.ticket).await?;
     }
     Ok(Json(link.tell(move |node| async move { node.create_snapshots(group).await }).await??))
 }
@@ -446,8 +428,9 @@ async fn reserve<N: Control>(
 ) -> Answer<Option<Grant>> {
     check_export_name(&name)?;
     policy::check_reservation(&caller, &command)?;
+    let ticket = CheckedTicket::new(&link, &caller, &name, ticket).await?;
     arrivals::check_is_agreed(&link, &caller, &name, &command, ticket).await?;
-    check_tickets_disk(&link, &caller, &name, ticket).await?;
+    let ticket = ticket.get();
     let asker = super::caller::Caller::current().and_then(|it| it.grantee());
     let at = command.node().to_owned();
     let grant = link.tell(move |node| async move { node.reserve_for(&name, command, ticket, asker).await });

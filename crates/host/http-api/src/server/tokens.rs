@@ -8,7 +8,7 @@ use axum::{Extension, Json};
 use kelpie_client::protocol::credentials::{Token, digest_of};
 use kelpie_client::protocol::fault::Failure;
 use kelpie_client::{Fault, IssuedToken, NewToken};
-use kelpie_node_api::{Control, KnownToken, Refusal, Role, TokenInfo, check_name};
+use kelpie_node_api::{Control, KnownToken, Refusal, Role, STEM_LENGTH_MAX, TokenInfo, check_name};
 use serde::Deserialize;
 use utoipa::IntoParams;
 
@@ -37,6 +37,9 @@ fn settle(NewToken { name, role, node, prefix, expires_in }: NewToken) -> Result
         }
         _ if node.is_some() && !matches!(role, Role::VmHost | Role::Mapper) => {
             Some("only a vm-host or a mapper has a node")
+        }
+        _ if prefix.as_ref().is_some_and(|prefix| prefix.len() > STEM_LENGTH_MAX) => {
+            Some("its prefix is over 90 bytes, and a disk in the trash keeps no more of its name")
         }
         _ if expires_in == Some(0) => Some("it would have expired already"),
         _ => None,

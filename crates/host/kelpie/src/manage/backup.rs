@@ -218,7 +218,7 @@ async fn create(
 /// As in an import, the name never stands for part of a disk. Gives the disk's size.
 async fn restore(repository: &Repository, client: &Client, backup: &str, name: &str) -> Result<u64> {
     let restoration = Restoration::plan(repository, client, backup).await?;
-    let prefix = draft_prefix(name, "restoring");
+    let prefix = draft_prefix(name, kelpie_node_api::RESTORING_SUFFIX);
     let draft = format!("{prefix}{}", restoration.id());
     let is_taken = client.ticket(name).await?.disk.is_some();
     discard_old_drafts(client, &prefix, (!is_taken).then_some(&draft)).await;

@@ -6,11 +6,12 @@ use kelpie_client::{Client, ClientError};
 use kelpie_node_api::{
     DELETED_AT_LABEL, DELETED_LABEL, DELETED_NAME_LABEL, DiskCommand, DiskDetails, DiskFilter, DiskSummary,
     Refusal, SECONDS_LEFT_LABEL, TRASH_SELECTOR, UsageMode, check_name, name_before_trash,
+    parse_made_up_name,
 };
 
 use super::list::describe_labels;
 use crate::error::{Error, Result};
-use crate::output::{Output, headed};
+use crate::output::{Output, headed, note};
 use crate::units::{Size, Span, date};
 
 /// How long a disk is to stay in the trash, in seconds.
@@ -43,6 +44,12 @@ impl Undelete {
             done?.ok_or(ClientError::from(Refusal::NotInTrash))
         };
         if disk.name != new {
+            // Somebody has renamed it in the trash. That name is about to go, and nothing in it leads to the disk.
+            if self.name != old && parse_made_up_name(&self.name).is_none_or(|(_, id)| id != disk.id) {
+                note(format_args!(
+                    "if this is cut short, finish it with `kelpie disk undelete {new} --as {new}`"
+                ));
+            }
             match change(&disk.name, DiskCommand::Rename { to: new.into() }).await {
                 Err(error) if error.refusal() == Some(&Refusal::NameTaken) && self.new.is_none() => {
                     return Err(Error::Failed(format!(
@@ -66,6 +73,15 @@ impl Undelete {
         let called_so = find(TRASH_SELECTOR.into(), Some(&self.name)).await?;
         if let Some(disk) = called_so.into_iter().find(|disk| disk.name == self.name) {
             return Ok(disk);
+        }
+        // An attempt that was cut short has taken that name away, but the name has the disk's id.
+        if let Some((stem, id)) = parse_made_up_name(&self.name) {
+            let is_it = |disk: &DiskSummary| {
+                disk.id == id && name_before_trash(&disk.labels).is_some_and(|old| old.starts_with(stem))
+            };
+            if let Some(disk) = find(TRASH_SELECTOR.into(), None).await?.into_iter().find(is_it) {
+                return Ok(disk);
+            }
         }
         let mut found = find(format!("{TRASH_SELECTOR},{DELETED_NAME_LABEL}={}", self.name), None).await?;
         if found.len() > 1 {

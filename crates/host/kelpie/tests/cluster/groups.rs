@@ -49,8 +49,8 @@ fn a_vms_disks_on_two_gateways_are_taken_at_one_instant_while_makers_are_killed(
                 has[0]
             };
             if round % 4 == 3 {
-                // It dies once it has made so many calls: three are for the tickets, and three for each step.
-                let (fatal, mut command) = (calls(&cluster) + 3 + round, Command::new(KELPIE));
+                // It dies once it has made so many calls: six are for the tickets and their checks, and three for each step.
+                let (fatal, mut command) = (calls(&cluster) + 6 + round, Command::new(KELPIE));
                 command.args(["--api", cluster.flag(4, "api"), "--secret-file"]).arg(cluster.path("secret"));
                 let mut command = command.args(line.split(' ')).spawn().unwrap();
                 while calls(&cluster) < fatal && command.try_wait().unwrap().is_none() {}

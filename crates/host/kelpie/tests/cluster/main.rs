@@ -53,6 +53,7 @@ mod slow_requests;
 mod snapshots;
 mod sockets;
 mod tenants;
+mod tickets;
 mod trash;
 mod unmounted;
 mod urls;

@@ -288,6 +288,26 @@ fn a_customer_cannot_close_a_snapshots_socket_by_its_name_from_before_a_hand_ove
     assert!(vm.read(0, 512).is_err());
 }
 
+/// Bug 4328.
+#[test]
+fn nor_by_asking_for_its_path_under_that_name() {
+    let (shop, sockets) = shop_with_sockets();
+    let paths = ["vm", "shop-a@s.kelpie"].map(|file| format!("{sockets}/{file}"));
+    let attach = |path| format!("disk attach shop-a@s --node n0 --socket {path}");
+    paths.iter().for_each(|path| drop(shop.cluster.run(&attach(path))));
+    shop.cluster.run("disk rename shop-a bank-a");
+    shop.run("disk create shop-a --size 1M").exits(0);
+    shop.run("snapshot create shop-a@s").exits(0);
+    for path in &paths {
+        shop.run(&attach(path)).exits(1);
+        assert!(std::path::Path::new(path).exists(), "a refused attach closed another customer's socket");
+    }
+    shop.cluster.run("disk rename bank-a shop-b");
+    shop.run(&attach(&paths[0])).exits(1);
+    assert!(std::path::Path::new(&paths[0]).exists(), "a refused attach closed a socket");
+    shop.run(&attach(&paths[1])).exits(0);
+}
+
 /// Bug 2488.
 #[test]
 fn nor_one_that_names_no_disk_and_is_yet_to_be_attached() {

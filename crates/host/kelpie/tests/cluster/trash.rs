@@ -1,6 +1,7 @@
 //! Protection and the trash, as a customer's token uses them.
 
 use crate::access::{issue, with_token};
+use crate::backups::link::with_link;
 use crate::harness::*;
 
 #[test]
@@ -65,4 +66,75 @@ fn a_protected_disk_is_still_backed_up_and_keeps_one_snapshot_for_that() {
     assert_eq!(cluster.names("snapshot list image").len(), 2);
     cluster.run("disk protect image off");
     cluster.run("disk delete image --with-snapshots");
+}
+
+/// Bug 4320.
+#[test]
+fn an_undelete_by_the_name_in_the_trash_is_finished_by_its_repeat_wherever_it_was_cut() {
+    let (cluster, mut was_cut_half_way) = (Cluster::start(3), false);
+    cluster.run("disk create web --size 1M");
+    cluster.run("disk delete web --trash 1d");
+    let older = cluster.names("disk list");
+    cluster.run("disk create web --size 2M");
+    for cut in 0.. {
+        cluster.run("disk delete web --trash 1d");
+        let name = cluster.names("disk list").into_iter().find(|it| *it != older[0]).unwrap();
+        let first = with_link(
+            cluster.flag(0, "api"),
+            |piece| piece < cut,
+            |api| cluster.try_run(&format!("--api {api} disk undelete {name}")),
+        );
+        if first.code == Some(0) {
+            break;
+        }
+        was_cut_half_way |= cluster.names("disk list --trash").contains(&"web".to_owned());
+        cluster.run(&format!("disk undelete {name}"));
+        assert_eq!(cluster.names("disk list --trash"), older);
+    }
+    assert!(was_cut_half_way);
+    let other_stem = older[0].replace("web", "db");
+    cluster.try_run(&format!("disk undelete {other_stem}")).exits(1).says("no such disk is in the trash");
+}
+
+/// Bug 4323.
+#[test]
+fn a_name_that_kelpie_makes_up_hands_no_disk_to_a_longer_prefix() {
+    let cluster = Cluster::start(3);
+    let token = issue(&cluster, "customer --role disk-manager --prefix acme.");
+    let customer = |line: &str| with_token(&cluster, 1, &token, line);
+    for way in ["--trash 1d --with-snapshots", "--keep-snapshots"] {
+        cluster.run("disk create acme --size 1M");
+        cluster.run("snapshot create acme@s --label kind=x");
+        cluster.run(&format!("disk delete acme {way}"));
+    }
+    cluster.run("disk create acme.importing-0123456789abcdef --size 1M");
+    for name in cluster.names("disk list") {
+        for line in
+            ["disk show NAME", "disk export NAME@s out", "disk clone NAME@s acme.mine", "disk delete NAME"]
+        {
+            customer(&line.replace("NAME", &name)).exits(1).says("begin with acme.");
+        }
+    }
+    customer("disk undelete acme --as acme.mine").exits(1).says("no such disk is in the trash");
+
+    // Its own sorts after them, so a short page would hide it.
+    customer("disk create acme.web --size 1M").exits(0);
+    customer("snapshot create acme.web@s --label kind=x").exits(0);
+    customer("disk delete acme.web --trash 1d --with-snapshots").exits(0);
+    let caller = crate::tickets::caller(&cluster, 1).with_token(&token);
+    for (call, field) in [("disks?usage=skip", "name"), ("snapshots?label=kind", "disk")] {
+        for limit in ["", "&limit=1", "&limit=2"] {
+            let page: serde_json::Value =
+                serde_json::from_str(&caller.call("GET", &format!("/v1/{call}{limit}"), "").1).unwrap();
+            assert!(
+                page[0][field].as_str().unwrap().starts_with("acme.web.deleted-") && page[1].is_null(),
+                "{page}"
+            );
+        }
+    }
+    customer("disk undelete acme.web").exits(0);
+    cluster
+        .try_via(0, &format!("token create long --role viewer --prefix {}", "a".repeat(91)))
+        .exits(1)
+        .says("90 bytes");
 }

@@ -81,7 +81,7 @@ fn each_step_of_a_change_to_the_members_fails() {
 #[test]
 fn a_demotion_that_is_refused_and_undone_exits_1() {
     let rig = furnished();
-    rig.node.state().failing_steps = Some((3..4, Refusal::InUse { node: "n1".into() }.into()));
+    rig.node.state().failing_steps = Some((5..6, Refusal::InUse { node: "n1".into() }.into()));
     assert!(rig.run(1, "disk demote a").contains("has a client"));
     assert_eq!(rig.node.state().executed, 4, "the snapshot was taken and deleted");
 }
@@ -89,8 +89,8 @@ fn a_demotion_that_is_refused_and_undone_exits_1() {
 #[test]
 fn an_import_whose_draft_is_deleted_by_a_rival_does_not_say_that_there_is_no_such_disk() {
     let rig = furnished();
-    // The name's ticket, the search for old drafts, the new one's ticket and creation, and then its opening.
-    rig.node.state().failing_steps = Some((4..5, Refusal::NoSuchDisk.into()));
+    // The name's ticket, the search for old drafts, the new one's ticket, its check and the creation, and then its opening.
+    rig.node.state().failing_steps = Some((5..6, Refusal::NoSuchDisk.into()));
     assert!(rig.run(1, "disk import in new").contains("another import of new"));
 }
 

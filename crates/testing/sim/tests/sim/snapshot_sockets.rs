@@ -71,6 +71,10 @@ impl Listeners for Sockets {
         false
     }
 
+    fn claimant(&self, socket: &GuestSocket) -> Option<String> {
+        Some(socket.path.strip_prefix("/vms/")?.into())
+    }
+
     /// Every socket is a migrating domain's, and its path is its place.
     fn leaving(&self, _: String, _: Option<String>) -> Leaving<'_> {
         let describe = |(place, (name, export, outage))| LeavingDisk { place, name, export, outage };
@@ -328,5 +332,37 @@ fn a_customers_arrivals_ask_the_other_nodes_one_at_a_time_and_hold_up_nobody_els
             source.process.resume();
         };
         futures::join!(futures::future::join_all(["a", "a", "a", "a", "b"].map(arrive)), look);
+    });
+}
+
+/// Bug 4327.
+#[test]
+fn a_customer_does_not_get_anothers_path_by_asking_before_its_node_has_heard_of_the_detach() {
+    Cluster::simulate(0, Layout::of(5), async |cluster| {
+        let sockets = Rc::new(Sockets::default());
+        let listeners = sockets.clone();
+        cluster.server(4).call(async |node| node.serve_sockets(listeners).await).await.unwrap();
+        for name in ["bank", "shop"] {
+            execute(&cluster, name, DiskCommand::Create { size: SIZE }).await;
+        }
+        let at_banks_path = || attach(4, OutagePolicy::Fail, Some("/vms/bank"));
+        reserve(&cluster, "bank", at_banks_path(), ticket(&cluster, "bank").await).await.unwrap();
+        cluster.machine(4).set_isolated(true);
+        let (forced, server) =
+            (ReservationCommand::Detach { node: "n4".into(), force: true }, cluster.server(1));
+        let detached =
+            server.call(async |node| node.reserve("bank", forced, node.ticket("bank").await?).await);
+        detached.await.unwrap().unwrap();
+        cluster.machine(4).set_isolated(false);
+        cluster.until_healthy(RECOVERY).await;
+        assert_eq!(sockets.0.borrow()["/vms/bank"].0, "bank", "the node has yet to hear");
+
+        let (name, prefix, command) = ("shop".into(), Some("shop".into()), at_banks_path());
+        let shop = Grantee { name, digest: [1; 32], epoch: u64::MAX, prefix, expires: None, tenant: None };
+        let taking = server.call(async |node| {
+            node.reserve_for("shop", command, node.ticket("shop").await?, Some(shop)).await
+        });
+        let refusal = taking.await.unwrap().map(drop).expect_err("a customer took another's path");
+        assert!(refusal.to_string().contains("is named for"), "{refusal}");
     });
 }

@@ -237,6 +237,52 @@ fn time_counts_across_restarts_but_not_in_an_outage_nor_for_an_earlier_stay() {
     });
 }
 
+/// Bug 4322.
+#[test]
+fn time_in_which_the_network_is_down_or_every_node_is_paused_does_not_count() {
+    let cut = |cluster: &Cluster, node, is_on| cluster.machine(node).set_isolated(is_on);
+    let pause = |cluster: &Cluster, node, is_on| {
+        let process = cluster.machine(node).process().unwrap();
+        if is_on { process.pause() } else { process.resume() }
+    };
+    for (fault, outage) in [(&cut as &dyn Fn(&Cluster, usize, bool), 45), (&cut, 34), (&pause, 45)] {
+        Cluster::simulate(1, Layout::of(5), async |cluster| {
+            make(&cluster, "a").await;
+            execute(&cluster, "a", trash(40)).await;
+            cluster.sleep(secs(5)).await;
+            cluster.nodes().for_each(|node| fault(&cluster, node, true));
+            cluster.sleep(secs(outage)).await;
+            cluster.nodes().for_each(|node| fault(&cluster, node, false));
+            let stayed = until_emptied(&cluster, secs(60)).await;
+            assert!(stayed >= secs(30), "wrong answer: it went {stayed:?} after the outage");
+        });
+    }
+}
+
+/// Bug 4321.
+#[test]
+fn no_command_on_a_name_reaches_the_disk_that_a_delete_has_taken_it_from() {
+    for deletion in [trash(3600), DiskCommand::DeleteKeepingSnapshots] {
+        Cluster::simulate(1, Layout::of(5), async |cluster| {
+            make(&cluster, "a").await;
+            snapshot(&cluster, "a", "s").await;
+            let late = ticket(&cluster, "a").await;
+            assert_eq!(send(&cluster, "a", deletion.clone(), late).await, Ok(()));
+            for command in [
+                DiskCommand::DeleteSnapshot { snapshot: "s".into() },
+                DiskCommand::DeleteOwnSnapshot { snapshot: "s".into() },
+                DiskCommand::Label { labels: [("late".into(), Some("yes".into()))].into() },
+            ] {
+                let outcome = send(&cluster, "a", command.clone(), late).await;
+                assert_eq!(outcome, Err(Refusal::Superseded.into()), "{command:?} after {deletion:?}");
+            }
+            assert_eq!(send(&cluster, "a", deletion, late).await, Ok(()), "a copy finds that it is a repeat");
+            let name = listed(&cluster).await.into_keys().next().unwrap();
+            assert_eq!(read_number(&open(&cluster, &format!("{name}@s")).await, 0).await, 1);
+        });
+    }
+}
+
 #[test]
 fn a_stream_of_arrivals_neither_hurries_nor_holds_up_the_trash() {
     Cluster::simulate(1, Layout::of(5), async |cluster| {

@@ -100,7 +100,7 @@ impl Reservations {
                 let step = ticket.bound_to(&other);
                 self.end_part(name, disk, other, force, step).await?;
                 // This passes over one record. Unless that is the detach's own, the detach supersedes the next step.
-                (last_step, ticket.disk_seen) = (Some(step), ticket.disk_seen + 1);
+                (last_step, ticket.disk_seen) = (Some(step), ticket.disk_seen.saturating_add(1));
             }
         };
         match self.cx.rt().deadline(deadline, steps).await {

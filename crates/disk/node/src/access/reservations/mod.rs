@@ -68,10 +68,19 @@ impl Reservations {
         check_name(name)?;
         ticket.check_is_for(name)?;
         let disk = ticket.disk.map(DiskId).ok_or(Refusal::NoSuchDisk)?;
-        if matches!(command, ReservationCommand::Follow { .. }) {
-            return Box::pin(self.follow(name, disk, command, ticket, asker)).await;
+        let prefix = asker.as_ref().and_then(|it| it.prefix.clone());
+        let grant = match command {
+            ReservationCommand::Follow { .. } => {
+                Box::pin(self.follow(name, disk, command, ticket, asker)).await?
+            }
+            _ => self.change_once(name, disk, command, ticket, asker, None).await?,
+        };
+        // A repeat gets its export however late its ticket is, and by now that may be another customer's VM's.
+        if grant.is_some() {
+            let within = Box::pin(self.cx.check_is_within(disk, prefix.as_deref(), self.cx.deadline()));
+            within.await.map_err(|_| Error::Unknown)?;
         }
-        self.change_once(name, disk, command, ticket, asker, None).await
+        Ok(grant)
     }
 
     /// With a `veto` it is refused, and so are its copies that are still on their way.

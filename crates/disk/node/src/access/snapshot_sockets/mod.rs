@@ -170,23 +170,25 @@ impl SnapshotSockets {
         };
         let url = self.urls.resolve(&name, self.cx.deadline()).await?;
         let id = url.snapshot_id().expect("its name has an @");
+        // The snapshot was found by its name after the disk was, and a later owner may have taken one of that name.
+        let disk_name = name.split_once('@').map_or(&*name, |(disk, _)| disk);
+        self.cx.check_is_called(url.disk, disk_name, self.cx.deadline()).await?;
         self.open(&name, (url.disk, id), &socket, outage, asker).await.map(Some)
     }
 
     pub async fn open(
         &self,
         name: &str,
-        ids @ (disk, id): (DiskId, u64),
+        ids: (DiskId, u64),
         socket: &GuestSocket,
         outage: OutagePolicy,
         asker: Option<Grantee>,
     ) -> Result<String, Error> {
         let listeners = self.sockets.listeners().map_err(bad_socket)?;
-        if let Some(open) =
-            listeners.listening().into_iter().find(|it| listeners.is_same_path(&it.socket, socket))
-        {
-            let is_same = parse(&open.export) == Some(ids);
-            if is_same && open.socket.protocol == socket.protocol {
+        let at_path =
+            || listeners.listening().into_iter().find(|it| listeners.is_same_path(&it.socket, socket));
+        if let Some(open) = at_path() {
+            if parse(&open.export) == Some(ids) && open.socket.protocol == socket.protocol {
                 // A command that gives no setting looks like one that gives the default, and must change nothing.
                 if outage != OutagePolicy::default() {
                     listeners.open(&open.socket, &open.disk, &open.export, outage).map_err(bad_socket)?;
@@ -195,19 +197,62 @@ impl SnapshotSockets {
                 self.socket_grants.note_owner(&open.export, false, asker).await;
                 return Ok(open.export);
             }
-            // Whoever may attach this name may also detach it, which would close such a socket.
-            if (is_same || open.disk == name) && !open.has_client {
+            if self.may_replace(&open, name, ids, asker.as_ref()).await?
+                && at_path().is_some_and(|it| it.export == open.export && !it.has_client)
+            {
+                self.check_share(ids.0, socket, asker.as_ref())?;
                 listeners.close(&open.socket, &open.export);
                 listeners.release(&open.socket, &open.export);
+                // It can't be said to have changed nothing any more. A repeat gets the plain answer.
+                return self
+                    .open_at_free_path(name, ids, socket, outage, asker)
+                    .await
+                    .map_err(|_| Error::Unknown);
             }
         }
+        self.open_at_free_path(name, ids, socket, outage, asker).await
+    }
+
+    /// Whether the socket was given under this name, and the asker could close it with a detach.
+    async fn may_replace(
+        &self,
+        open: &Listening,
+        name: &str,
+        ids: (DiskId, u64),
+        asker: Option<&Grantee>,
+    ) -> Result<bool, Error> {
+        let Some(old) = parse(&open.export) else { return Ok(false) };
+        Ok(old == ids
+            || (open.disk == name
+                && (self.is_askers(old.0, asker).await? || !self.has_snapshot(old).await?)))
+    }
+
+    async fn is_askers(&self, disk: DiskId, asker: Option<&Grantee>) -> Result<bool, Error> {
+        match self.grants.check(asker.filter(|it| it.prefix.is_some()), disk, self.cx.deadline()).await {
+            Err(Error::Refused(_)) => Ok(false),
+            outcome => outcome.map(|()| true),
+        }
+    }
+
+    fn check_share(&self, disk: DiskId, socket: &GuestSocket, asker: Option<&Grantee>) -> Result<(), Error> {
+        let Some(prefix) = asker.and_then(|it| it.prefix.as_deref()) else { return Ok(()) };
+        self.socket_grants.check_share_of_sockets(prefix, disk, socket, true).map_err(bad_socket)
+    }
+
+    async fn open_at_free_path(
+        &self,
+        name: &str,
+        (disk, id): (DiskId, u64),
+        socket: &GuestSocket,
+        outage: OutagePolicy,
+        asker: Option<Grantee>,
+    ) -> Result<String, Error> {
+        let listeners = self.sockets.listeners().map_err(bad_socket)?;
         let token = Token(u128::from(self.cx.rt().random()) << u64::BITS | u128::from(self.cx.rt().random()));
         let export = format!("{}@{id}", ReservedExport { disk, token }.name());
         self.sockets.check_unlogged_socket(socket).await.map_err(bad_socket)?;
         // After the last wait, so that requests which come together can't all pass.
-        if let Some(prefix) = asker.as_ref().and_then(|it| it.prefix.as_deref()) {
-            self.socket_grants.check_share_of_sockets(prefix, socket, true).map_err(bad_socket)?;
-        }
+        self.check_share(disk, socket, asker.as_ref())?;
         if listeners.listening().iter().filter(|it| parse(&it.export).is_some()).count() >= SOCKETS_MAX {
             let advice = "`kelpie disk detach NAME@SNAP --node NODE` closes the unused ones";
             return Err(bad_socket(format!(
@@ -228,18 +273,14 @@ impl SnapshotSockets {
         sockets: Vec<Listening>,
         asker: Option<Grantee>,
     ) -> Result<Vec<String>, Error> {
-        let asker = asker.filter(|it| it.prefix.is_some());
-        let is_askers = async |disk| match self.grants.check(asker.as_ref(), disk, self.cx.deadline()).await {
-            Err(Error::Refused(_)) => Ok(false),
-            outcome => outcome.map(|()| true),
-        };
         let sockets = Vec::from_iter(sockets.into_iter().filter_map(|it| Some((parse(&it.export)?, it))));
         let named = if sockets.is_empty() { None } else { self.snapshot_ids(name).await? };
         let mut exports = Vec::new();
         for (ids, socket) in sockets {
             let is_meant = named == Some(ids)
                 || (socket.disk == name
-                    && ((named.is_none() && is_askers(ids.0).await?) || !self.has_snapshot(ids).await?));
+                    && ((named.is_none() && self.is_askers(ids.0, asker.as_ref()).await?)
+                        || !self.has_snapshot(ids).await?));
             if is_meant {
                 exports.push(socket.export);
             }

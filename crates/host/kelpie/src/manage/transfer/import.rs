@@ -8,7 +8,7 @@ use std::path::Path;
 use std::pin::pin;
 
 use kelpie_client::{Client, Request};
-use kelpie_node_api::{DiskCommand, Refusal, SECTOR_SIZE, check_size};
+use kelpie_node_api::{DRAFT_ID_DIGITS, DiskCommand, IMPORTING_SUFFIX, Refusal, SECTOR_SIZE, check_size};
 use tokio::task::spawn_blocking;
 
 use super::image::Image;
@@ -22,7 +22,6 @@ use crate::units::Size;
 
 /// Leaves room in a name for the rest of a draft's.
 const DRAFT_STEM_MAX: usize = 96;
-const DRAFT_ID_DIGITS: usize = 16;
 const DRAFT_SNAPSHOT: &str = "image";
 
 pub async fn run(
@@ -34,7 +33,7 @@ pub async fn run(
     output: Output,
 ) -> Result {
     let ticket = client.ticket(name).await?;
-    let prefix = draft_prefix(name, "importing");
+    let prefix = draft_prefix(name, IMPORTING_SUFFIX);
     discard_old_drafts(client, &prefix, None).await;
     if ticket.disk.is_some() {
         return Err(Refusal::NameTaken.into());

@@ -5,7 +5,7 @@ mod diffs;
 mod histories;
 mod interruptions;
 mod keys;
-mod link;
+pub mod link;
 mod mirrors;
 mod s3;
 mod schedules;
