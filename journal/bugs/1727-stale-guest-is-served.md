@@ -4,7 +4,7 @@ Status: partly fixed.
 
 Harm: data.
 
-Known issue: If a tool connects with an NBD VM's own export name or socket while that VM is disconnected, the VM isn't told, and its guest may undo the tool's writes. This can happen if the disk was attached without a socket, was attached by 0.3.0, or has its socket at a node that runs in a container. Give tools only URLs from `kelpie disk url`.
+Known issue: If a tool connects with an NBD VM's own export name or socket while that VM is disconnected, the VM isn't told, and its guest may undo the tool's writes. This can happen if the disk was attached without a socket, was attached by 0.3.0, or has its socket at a node that runs in a container on Linux before 6.9. Give tools only URLs from `kelpie disk url`.
 
 ## How it showed
 
@@ -25,8 +25,8 @@ So since 0.4.0 such a guest gets no second part [without `--managed`](../restore
 **The tool** came in by a name that `attach` printed although the VM used a socket. Since 0.4.0 a part has a socket or a name. The one that is printed for a socket opens nowhere else, and a part whose name is known gets no socket.
 
 **A node in a container** can't see its clients, so it can't know that a VM is still running, and keep the disk for it. But since Linux 6.9 the inode of `SO_PEERPIDFD` tells processes apart in any namespace.
-Commit 538a174a had the socket's note keep the last one that opened the disk, and refused that one if another had opened it meanwhile. Its test passed, and failed without it.
-**It was reverted, so this fix is left to redo.** It added a field to the note, and the check of formats refuses any change to a layout that format 11 has. That showed too late to store it in a file of its own, as the note's other additions are.
+So the node notes the last one that opened the disk. If another opens it before that one has said that it is done, the first is refused from then on (`sockets/turns.rs`). Its VM must be restarted, even if the other only read. The last 60 such processes are kept, which fit in a page, so a full drive can't refuse a VM that has been noted.
+Commit 538a174a first kept this in the socket's note, and was reverted, since format 11 fixes that layout. Since 0.4.1 it is in a file of its own, `.SOCKET.turns`, which earlier releases never read. So a tool that comes while the node runs one of those isn't noticed.
 Refusing the newcomer instead was only thought about: it would lock out a VM that was restarted while its node was down.
 
 ## What is left, and why
@@ -35,11 +35,11 @@ Refusing the newcomer instead was only thought about: it would lock out a VM tha
 |---|---|
 | The name of a part with no socket | It sends just what the VM's reconnecting QEMU would, from the same address. That name is all that says who the VM is. |
 | The name that a node of 0.3.0 printed for a part with a socket | A running VM may be using that name, so it works until the part is detached. |
-| The VM's own NBD socket, at a node with a PID namespace of its own | The node can't see either process. |
+| The VM's own NBD socket, at a node with a PID namespace of its own, before Linux 6.9 | The node can't tell the two processes apart. |
 
 Ending NBD over TCP for VMs, and NBD sockets at nodes in containers, would close these. It was only thought about: it would strand every platform that has nothing else, to guard against handing a tool a VM's secret.
 
 ## Tests
 
-`a_guest_that_booted_here_is_refused_once_a_tool_has_written_its_disk`, `an_idle_qemu_keeps_its_disk_and_its_snapshot_after_its_nodes_restart` and `a_part_has_a_socket_or_a_name_and_not_both` fail without their fixes. `a_second_part_needs_a_stamp_or_the_callers_word` checks the word, and `an_nbd_destination_is_refused_once_its_source_has_run_on_and_written` gives a false one.
+`a_guest_that_booted_here_is_refused_once_a_tool_has_written_its_disk`, `an_idle_qemu_keeps_its_disk_and_its_snapshot_after_its_nodes_restart` and `a_part_has_a_socket_or_a_name_and_not_both` fail without their fixes. `a_vm_that_the_node_cannot_see_is_refused_once_a_tool_has_had_its_disk` has the container. `a_second_part_needs_a_stamp_or_the_callers_word` checks the word, and `an_nbd_destination_is_refused_once_its_source_has_run_on_and_written` gives a false one.
 `a_vm_with_no_socket_is_refused_once_a_tool_has_written_by_its_name` is expected to fail.

@@ -7,7 +7,7 @@ use std::future::poll_fn;
 use std::io::{self, IoSlice, IoSliceMut, Read};
 use std::mem::MaybeUninit;
 use std::net::Shutdown;
-use std::os::fd::{AsFd, AsRawFd, BorrowedFd, OwnedFd, RawFd};
+use std::os::fd::{AsFd, AsRawFd, BorrowedFd, FromRawFd, OwnedFd, RawFd};
 use std::os::unix::net as blocking;
 use std::pin::Pin;
 use std::task::{Context, Poll, ready};
@@ -105,6 +105,28 @@ impl GuardedStream {
             0 => Ok(Some(peer.pid).filter(|&pid| pid != 0)),
             _ => Err(io::Error::last_os_error()),
         }
+    }
+
+    /// A number that no other process has in this boot, for the one that connected, in whatever namespace. `None` before
+    /// Linux 6.9, and perhaps once that process has exited.
+    pub fn peer_serial(&self) -> io::Result<Option<u64>> {
+        const PIDFS_MAGIC: u32 = 0x5049_4446;
+        let mut pidfd: RawFd = -1;
+        let (into, mut size) = ((&raw mut pidfd).cast(), size_of_val(&pidfd) as libc::socklen_t);
+        // SAFETY: it writes at most `size` bytes, which is the size of `pidfd`.
+        if unsafe {
+            libc::getsockopt(self.as_raw_fd(), libc::SOL_SOCKET, libc::SO_PEERPIDFD, into, &mut size)
+        } != 0
+        {
+            let error = io::Error::last_os_error();
+            let is_passing = matches!(error.raw_os_error(), Some(libc::EMFILE | libc::ENFILE | libc::ENOMEM));
+            return if is_passing { Err(error) } else { Ok(None) };
+        }
+        // SAFETY: the kernel has just made this descriptor, and nothing else has it.
+        let pidfd = unsafe { OwnedFd::from_raw_fd(pidfd) };
+        // Earlier kernels give every process the same inode.
+        let is_unique = rustix::fs::fstatfs(&pidfd)?.f_type as u32 == PIDFS_MAGIC;
+        Ok(is_unique.then_some(rustix::fs::fstat(&pidfd)?.st_ino))
     }
 
     /// For passing it on. Unlike the stream, this doesn't shut the connection down when it is dropped.

@@ -10,7 +10,7 @@ use kelpie_node::{Handle, Node};
 use kelpie_node_api::{Error, Exports, PATIENCE, Refusal, Relay, RelayFault, VolumeInfo};
 use tokio::sync::SetOnce;
 
-use super::sockets::Sockets;
+use super::sockets::{Sockets, in_turn};
 
 #[derive(Default)]
 pub struct Joining {
@@ -57,7 +57,7 @@ impl Exports for Joining {
     }
 
     async fn open(&self, export: &str) -> Result<Handle, Error> {
-        self.unless_kept(export).await?.open(export).await
+        in_turn(export, self.unless_kept(export).await?.open(export)).await
     }
 
     async fn open_for_relay(&self, export: &str, relay: Relay) -> Result<Handle, Error> {

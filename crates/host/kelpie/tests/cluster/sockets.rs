@@ -675,6 +675,37 @@ fn an_idle_qemu_keeps_its_disk_and_its_snapshot_after_its_nodes_restart() {
     cluster.run("disk detach vm --node n0");
 }
 
+/// Bug 1727.
+#[test]
+fn a_vm_that_the_node_cannot_see_is_refused_once_a_tool_has_had_its_disk() {
+    let (mut cluster, top) = start();
+    let has_pidfs = r"printf '6.9\n%s\n' $(uname -r) | sort -VC";
+    if cluster.try_shell(&format!("{has_pidfs} && unshare --pid --fork --mount-proc true")).code != Some(0) {
+        return eprintln!("SKIPPED: it takes root, and Linux 6.9");
+    }
+    restart_through(&mut cluster, &IN_A_CONTAINER);
+    let path = top.path().join("sockets/vm");
+    attach(&cluster, &path, "");
+    let write =
+        || Client::connect_unix(&path, "").map(|mut vm| vm.write(0, &[1; BLOCK]).map(|()| vm).unwrap());
+    let tool =
+        |command: &str| format!("qemu-io -f raw -c '{command}' nbd+unix:///?socket={}", path.display());
+    let _first = write().unwrap();
+    assert_ne!(cluster.try_shell(&tool("read 0 4k")).code, Some(0), "a tool got in beside the VM");
+    restart_through(&mut cluster, &IN_A_CONTAINER);
+    let _second = write().expect("no tool has had the disk");
+
+    restart_through(&mut cluster, &IN_A_CONTAINER);
+    cluster.shell(&tool("write -P 2 0 4k"));
+    for _ in 0..2 {
+        let refusal = write().err().expect("a guest with a stale cache was served");
+        assert!(refusal.contains("restart it"), "{refusal}");
+        restart_through(&mut cluster, &IN_A_CONTAINER);
+    }
+    // As the restarted VM would be, this is a new process.
+    cluster.shell(&tool("read -P 2 0 4k"));
+}
+
 /// Bug 1727. A node in a container can't tell that the VM is still there.
 #[test]
 fn a_part_has_a_socket_or_a_name_and_not_both() {

@@ -13,6 +13,7 @@ mod relays;
 mod socket;
 #[cfg(test)]
 mod tests;
+mod turns;
 
 use std::cell::RefCell;
 use std::collections::BTreeMap;
@@ -34,6 +35,7 @@ pub use self::directories::Directories;
 use self::note::{Note, Service};
 pub use self::note::{declare, noted};
 use self::socket::{CLIENT, Servers, Socket};
+pub use self::turns::in_turn;
 use super::devices::Devices;
 use super::joining::Joining;
 use super::settings::Settings;

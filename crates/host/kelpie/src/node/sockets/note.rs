@@ -22,6 +22,7 @@ use kelpie_nbd::Departure;
 use kelpie_node_api::{GuestSocket, Machine, OutagePolicy, SocketExport};
 use kelpie_vhost::declaration;
 use rustix::fs::OFlags;
+use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_128;
 
@@ -144,18 +145,7 @@ impl Note {
     }
 
     fn read(file: io::Result<File>) -> io::Result<Option<Self>> {
-        let file = match file {
-            Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(None),
-            file => file?,
-        };
-        // A crash may have left the end of a longer note behind this one.
-        let mut values = serde_json::Deserializer::from_reader(io::BufReader::new(file)).into_iter();
-        let mut note: Self = match values.next() {
-            Some(Ok(note)) => note,
-            // To go on without it would free every process that it binds.
-            Some(Err(error)) if error.is_io() => return Err(error.into()),
-            _ => return Ok(None),
-        };
+        let Some(mut note) = read::<Self>(file)? else { return Ok(None) };
         note.clients.iter_mut().for_each(|client| client.process = client.process.map(Process::with_boot));
         // Or each restart of the node would leave one more entry for a VM that stays.
         let mut seen = HashSet::new();
@@ -222,15 +212,36 @@ impl Note {
         if self.service.is_none() && self.clients.is_empty() {
             return remove_if_present(&note_path(socket));
         }
-        let (path, text) = (note_path(socket), serde_json::to_vec(self)?);
-        if text.len() <= IN_PLACE_MAX {
-            return write(&path, &text);
-        }
-        let draft = path.with_added_extension("new");
-        write(&draft, &text)
-            .and_then(|()| fs::rename(&draft, &path))
-            .inspect_err(|_| _ = fs::remove_file(&draft))
+        store(&note_path(socket), self)
     }
+}
+
+/// One of the node's files beside a socket. `None` if there is none that makes sense.
+pub fn load<T: DeserializeOwned>(path: &Path) -> io::Result<Option<T>> {
+    read(open(path, File::options().read(true)))
+}
+
+fn read<T: DeserializeOwned>(file: io::Result<File>) -> io::Result<Option<T>> {
+    let file = match file {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(None),
+        file => file?,
+    };
+    // A crash may have left the end of a longer note behind this one.
+    match serde_json::Deserializer::from_reader(io::BufReader::new(file)).into_iter().next() {
+        Some(Ok(value)) => Ok(Some(value)),
+        // To go on without it would free every process that it binds.
+        Some(Err(error)) if error.is_io() => Err(error.into()),
+        _ => Ok(None),
+    }
+}
+
+pub fn store(path: &Path, value: &impl Serialize) -> io::Result<()> {
+    let text = serde_json::to_vec(value)?;
+    if text.len() <= IN_PLACE_MAX {
+        return write(path, &text);
+    }
+    let draft = path.with_added_extension("new");
+    write(&draft, &text).and_then(|()| fs::rename(&draft, path)).inspect_err(|_| _ = fs::remove_file(&draft))
 }
 
 /// On another thread, since guests mustn't wait for it.

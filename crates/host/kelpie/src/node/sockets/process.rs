@@ -91,7 +91,7 @@ impl Process {
     }
 }
 
-fn boot() -> Option<u64> {
+pub fn boot() -> Option<u64> {
     Some(xxh3_64(&fs::read("/proc/sys/kernel/random/boot_id").ok()?) | BOOT_ONLY)
 }
 

@@ -14,7 +14,7 @@ use std::time::Duration;
 
 use kelpie_event_loop::{GuardedListener, GuardedStream};
 use kelpie_nbd::Departure;
-use kelpie_node_api::Protocol;
+use kelpie_node_api::{Protocol, ReservedExport};
 use kelpie_vhost::{Launcher, Serial, declaration};
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use rustix::fs::{Access, Mode};
@@ -26,7 +26,8 @@ use tracing::warn;
 
 use super::SocketError;
 use super::note::{Client, Note, NotedRelay, Service, mark_outcast, remove_if_present, unmark_outcast};
-use super::process::Process;
+use super::process::{Process, boot};
+use super::turns::{TURN, Turns, Unseen};
 use crate::node::joining::Joining;
 
 /// A set-group-ID directory gives the socket its group, which is how a VM's user is let in.
@@ -80,6 +81,8 @@ enum Rejection {
 
 struct Admitted {
     process: Option<Process>,
+    /// Only for a snapshot's reader or a relay is it unset along with `process`, unless the kernel is too old.
+    unseen: Option<Unseen>,
     connection: u64,
     /// The client is served only if it names the export.
     needs_secret: bool,
@@ -90,6 +93,7 @@ struct Admitted {
 pub struct Socket {
     pub path: PathBuf,
     note: RefCell<Note>,
+    turns: Rc<Turns>,
     /// The disk's log has said what it serves. Otherwise that is only remembered, and the path may be another's.
     is_confirmed: watch::Sender<bool>,
     accepting: RefCell<Option<AbortHandle>>,
@@ -111,6 +115,7 @@ impl Socket {
             is_closed: RefCell::default(),
             path: path.into(),
             note: note.into(),
+            turns: Turns::new(path),
             is_confirmed: watch::Sender::new(false),
             accepting: RefCell::default(),
             connections_made: Cell::new(0),
@@ -177,6 +182,7 @@ impl Socket {
         if is_gone && self.accepting.borrow().is_some() {
             // The note may have gone with it.
             self.note.borrow().store(&self.path)?;
+            self.turns.store_again()?;
             self.accept_on(bind(&self.path)?, servers);
         }
         Ok(())
@@ -232,7 +238,7 @@ impl Socket {
 
     /// See [`kelpie_node_api::Listeners::release`].
     pub fn release(&self, export: &str) -> io::Result<()> {
-        self.change_note(|note| note.release(export))
+        self.change_note(|note| note.release(export)).and(self.turns.release(export))
     }
 
     /// The process that was given this relay.
@@ -338,6 +344,11 @@ impl Socket {
         service: &Service,
     ) -> Result<(Admitted, Option<Rejection>), Rejection> {
         let process = stream.peer_pid()?.and_then(Process::identify);
+        // A relay checks the disk's last writer itself, and a snapshot has many readers and never changes.
+        let takes_turns =
+            service.socket.protocol == Protocol::Nbd && ReservedExport::parse(&service.export).is_some();
+        let serial = if takes_turns && process.is_none() { stream.peer_serial()? } else { None };
+        let unseen = serial.and_then(|serial| Some(Unseen { boot: boot()?, serial }));
         let mut note = self.note.borrow_mut();
         note.forget_exited();
         let is_its_own = |client: &Client| client.process == process && client.export != service.export;
@@ -375,7 +386,7 @@ impl Socket {
         };
         let noted = self.change_note(|note| note.clients.push(client));
         noted.inspect_err(|_| _ = self.note.borrow_mut().clients.pop())?;
-        Ok((Admitted { process, connection, needs_secret: doubt.is_some(), relay }, doubt))
+        Ok((Admitted { process, unseen, connection, needs_secret: doubt.is_some(), relay }, doubt))
     }
 
     async fn serve(
@@ -385,12 +396,17 @@ impl Socket {
         service: Service,
         servers: Rc<Servers>,
     ) {
-        let Admitted { process, connection, needs_secret, relay } = admitted;
+        let Admitted { process, unseen, connection, needs_secret, relay } = admitted;
         if let Some(relay) = &relay {
             return self.serve_relay(relay, Some(stream), connection, &servers).await;
         }
         let serving = servers.nbd.serve_reserved(stream, &service.disk, &service.export, needs_secret);
-        let departure = CLIENT.scope(process, serving).await;
+        let departure = CLIENT.scope(process, TURN.scope((self.turns.clone(), unseen), serving)).await;
+        if let Some(client) = unseen.filter(|_| departure == Departure::Orderly)
+            && let Err(cause) = self.turns.end(client)
+        {
+            warn!(disk = service.disk, %cause, "cannot note that a client is done with a VM's socket");
+        }
         // Otherwise the client is being cut off, and will try to come back.
         if !*servers.stopping.borrow() {
             self.note_departure(connection, departure, &service.disk);
