@@ -161,6 +161,14 @@ fn an_image_that_cannot_be_read_whole_is_refused_by_name_and_leaves_no_disk() {
         ("qemu-img convert -O parallels raw image", "auto", "Parallels"),
         (r"printf 'PK\3\4' | cat - raw >image", "auto", "zip"),
         (r"printf '\4\42\115\30' | cat - raw | gzip >image", "gz", "lz4"),
+        // Bugs 4373 and 4374.
+        (r"(cat raw; printf 'koly\0\0\0\4\0\0\2\0'; head -c 500 /dev/zero) >image", "auto", "DMG"),
+        (r"printf 'EVF\t\r\n\377\0' | cat - raw >image", "auto", "EWF"),
+        (
+            r"qemu-img create -q -f vhdx image 8M; printf '\2' | dd of=image bs=1 seek=$((0x310004)) conv=notrunc",
+            "vhdx",
+            "needs its parent",
+        ),
         ("xz -0 --format=lzma <raw >image", "auto", "lzma"),
         ("echo '<!DOCTYPE html><title>404</title>' >image", "auto", "web page"),
         // These lack the first table, and all but one entry of the second.
@@ -189,6 +197,22 @@ fn an_image_that_cannot_be_read_whole_is_refused_by_name_and_leaves_no_disk() {
         assert!(said.contains(words), "{recipe}: {said}");
         assert!(rig.node.state().disks.is_empty(), "{recipe}");
     }
+}
+
+/// Bug 4373.
+#[test]
+fn unknown_bytes_under_an_unknown_suffix_are_raw_only_if_that_is_said() {
+    let rig = Rig::new();
+    rig.shell(0, "head -c 64K /dev/urandom | cat <(head -c 2K /dev/zero) - >vm.tib; gzip -k vm.tib");
+    for (file, format) in [("vm.tib", "raw"), ("vm.tib.gz", "raw.gzip")] {
+        let said = rig.shell(1, &format!("kelpie disk import {file} a"));
+        assert!(
+            said.contains(".tib is no format") && said.contains(&format!("`--format {format}`")),
+            "{said}"
+        );
+        rig.shell(0, &format!("kelpie disk import {file} {format} --format {format}"));
+    }
+    rig.shell(0, "for name in vm.img vm-1.2 vm; do cp vm.tib $name; kelpie disk import $name $name; done");
 }
 
 /// The file that each names becomes a FIFO, so opening it would fail in another way, or hang.

@@ -40,6 +40,14 @@ pub enum ImageError {
         "it is a tar or ova archive with {has}. Unpack it, and import one disk. If it is a raw disk, give `--format raw{outer}`"
     )]
     NotOneDisk { has: String, outer: String },
+    #[error(
+        "it is a differencing vhdx image, which needs its parent. Merge the VM's checkpoints in Hyper-V first, and import the result"
+    )]
+    NeedsParent,
+    #[error(
+        ".{suffix} is no format that is known, and it begins with no partition table or file system. Convert it first, or if it is a raw disk, give `--format raw{outer}`"
+    )]
+    UnknownSuffix { suffix: String, outer: String },
     #[error("it is a {0} image whose end is missing")]
     Truncated(Container),
     #[error(
@@ -195,6 +203,8 @@ impl Source {
                         return Ok((Self::File(file), Content::FixedVhd(outer)));
                     } else if container.needs_other_files(&head) {
                         return Err(ImageError::NeedsOtherFiles(container));
+                    } else if container == Container::Vhdx && extent::vhdx_has_parent(&file) {
+                        return Err(ImageError::NeedsParent);
                     }
                     return Ok((Self::File(convert(container, &file)?), Content::Certain));
                 }

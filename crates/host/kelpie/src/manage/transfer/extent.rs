@@ -5,10 +5,13 @@
 
 use std::fs::File;
 use std::io::{self, Read};
+use std::ops::Range;
 use std::os::unix::fs::FileExt;
 
 use bytes::Buf;
 use kelpie_node_api::SECTOR_SIZE;
+
+const VHDX_TABLE_SIZE: u64 = 64 << 10;
 
 /// Fails with `UnexpectedEof` if the file lacks any of them.
 fn read(image: &File, offset: u64, length: u64) -> io::Result<Vec<u8>> {
@@ -69,15 +72,37 @@ pub fn check_vmdk(image: &File, length: u64, data_end: u64) -> io::Result<()> {
     Ok(())
 }
 
+/// Where a VHDX has the regions whose GUIDs begin so.
+fn vhdx_regions(image: &File, guid_start: &[u8]) -> io::Result<Vec<Range<u64>>> {
+    const TABLE_OFFSET: u64 = 192 << 10;
+    let table = read(image, TABLE_OFFSET, VHDX_TABLE_SIZE)?;
+    let regions = table[16..].chunks_exact(32).take((&table[8..]).get_u32_le() as usize);
+    let place = |region: &[u8]| {
+        let start = (&region[16..]).get_u64_le();
+        start..start.saturating_add((&region[24..]).get_u32_le().into())
+    };
+    Ok(regions.filter(|it| it.starts_with(guid_start)).map(place).collect())
+}
+
+/// It only words a refusal, since QEMU opens no such image. So damage is left for QEMU to name.
+pub fn vhdx_has_parent(image: &File) -> bool {
+    const METADATA_GUID_START: &[u8] = b"\x06\xa2\x7c\x8b\x90\x47\x9a\x4b";
+    const PARAMETERS_GUID_START: &[u8] = b"\x37\x67\xa1\xca\x36\xfa\x43\x4d";
+    const HAS_PARENT: u8 = 2;
+    let flags = || {
+        let start = vhdx_regions(image, METADATA_GUID_START).ok()?.first()?.start;
+        let table = read(image, start, VHDX_TABLE_SIZE).ok()?;
+        let mut items = table[32..].chunks_exact(32).take((&table[10..]).get_u16_le().into());
+        let offset = (&items.find(|it| it.starts_with(PARAMETERS_GUID_START))?[16..]).get_u32_le();
+        Some(read(image, start.checked_add(offset.into())?, 8).ok()?[4])
+    };
+    flags().is_some_and(|flags| flags & HAS_PARENT != 0)
+}
+
 /// Checks that it has its last sector, and its table of blocks.
 pub fn check_vhdx(image: &File, length: u64) -> io::Result<()> {
-    const REGION_TABLE_OFFSET: u64 = 192 << 10;
     const BAT_GUID_START: &[u8] = b"\x66\x77\xc2\x2d\x23\xf6\x00\x42";
-    let table = read(image, REGION_TABLE_OFFSET, 64 << 10)?;
-    let mut regions = table[16..].chunks_exact(32).take((&table[8..]).get_u32_le() as usize);
-    let end =
-        |region: &[u8]| (&region[16..]).get_u64_le().saturating_add((&region[24..]).get_u32_le().into());
-    let lacks_table = regions.any(|region| region.starts_with(BAT_GUID_START) && end(region) > length);
+    let lacks_table = vhdx_regions(image, BAT_GUID_START)?.iter().any(|region| region.end > length);
     // QEMU notices a missing block, but rounds the file up to a sector first.
     if lacks_table || !length.is_multiple_of(SECTOR_SIZE) {
         return Err(io::ErrorKind::UnexpectedEof.into());

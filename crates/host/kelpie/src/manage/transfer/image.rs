@@ -14,7 +14,7 @@ use kelpie_node_api::{DISK_SIZE_MAX, SECTOR_SIZE};
 use xxhash_rust::xxh3::xxh3_128_with_seed;
 
 use super::convert::{Content, ImageError, Source, read_up_to};
-use super::layers::Reading;
+use super::layers::{Reading, unknown_suffix};
 use super::raw::{check_length, footer_size, read_end, stated_length};
 use super::{BATCH_SIZE, nonzero_ranges};
 
@@ -160,6 +160,7 @@ impl Image {
         let kind = file.metadata()?.file_type();
         let is_stored = kind.is_file() || kind.is_block_device();
         let is_seekable = is_stored && file.stream_position()? == 0;
+        let goes_by_name = kind.is_file() && size.is_none() && !matches!(reading, Reading::Given(_));
         let layers = reading.layers_of(path);
         let is_packed = layers.are_packing();
         let original = is_stored.then(|| Original::of(&file, is_packed || !is_seekable)).transpose()?;
@@ -168,8 +169,16 @@ impl Image {
         // A file that is still being written looks damaged, but that isn't the cause.
         original.iter().try_for_each(|it| it.check_unchanged(None))?;
         let (source, content) = unpacked?;
-        let reader = match source.peek()? {
-            (head, Source::Stream(bytes)) => {
+        let (head, source) = source.peek()?;
+        // No table of signatures has every container.
+        if let Content::Presumed(outer) = &content
+            && let Some(suffix) =
+                unknown_suffix(path).filter(|_| goes_by_name && stated_length(&head).is_none())
+        {
+            return Err(ImageError::UnknownSuffix { suffix, outer: outer.clone() });
+        }
+        let reader = match source {
+            Source::Stream(bytes) => {
                 // A compressor ends its stream properly though its own input has failed, so that proves no length.
                 let shows_length =
                     is_packed && (matches!(content, Content::FixedVhd(_)) || stated_length(&head).is_some());
@@ -178,7 +187,7 @@ impl Image {
                 }
                 Reader::Stream(Stream { bytes: BufReader::new(bytes), content, size, head, tail: Vec::new() })
             }
-            (head, Source::File(file)) => {
+            Source::File(file) => {
                 let (length, tail) = read_end(&file)?;
                 let length = length - footer_size(&content, &tail, length)?;
                 if content != Content::Certain {

@@ -59,6 +59,20 @@ fn formats_of(suffix: &str) -> Option<&'static [Format]> {
     })
 }
 
+/// The suffix that a name has within any compression, if that is neither a known format's nor usual for raw images.
+/// One that can't be a format's, such as a version or a date, counts as none.
+pub fn unknown_suffix(path: &Path) -> Option<String> {
+    const RAW: [&str; 8] = ["raw", "img", "image", "iso", "bin", "dd", "disk", "luks"];
+    const LENGTH_MAX: usize = 12;
+    let name = path.file_name()?.to_string_lossy().to_ascii_lowercase();
+    let is_compression = |suffix: &&str| matches!(formats_of(suffix), Some([Format::Compressed(_)]));
+    let suffix = name.split_once('.')?.1.rsplit('.').find(|it| !is_compression(it))?;
+    let is_word = suffix.starts_with(|it: char| it.is_ascii_alphabetic())
+        && suffix.len() <= LENGTH_MAX
+        && suffix.chars().all(|it| it.is_ascii_alphanumeric());
+    (is_word && formats_of(suffix).is_none() && !RAW.contains(&suffix)).then(|| suffix.into())
+}
+
 impl Layers {
     /// It ends at a container, which holds a guest's bytes, or at an archive, whose disk has a name of its own.
     /// `.raw` counts for nothing, since only the flag should be able to switch the refusals off.

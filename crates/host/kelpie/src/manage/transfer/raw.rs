@@ -22,7 +22,12 @@ pub fn read_end(mut file: &File) -> io::Result<(u64, Vec<u8>)> {
 
 /// How many bytes at the end of an image aren't its disk's.
 pub fn footer_size(content: &Content, tail: &[u8], length: u64) -> Result<u64, ImageError> {
+    /// With its version and its own length.
+    const DMG_SIGNATURE: &[u8] = b"koly\0\0\0\x04\0\0\x02\0";
     let outer = content.outer().into();
+    if *content != Content::Certain && tail.starts_with(DMG_SIGNATURE) {
+        return Err(ImageError::Unsupported { what: "a DMG image", outer });
+    }
     match (content, footer_fits(tail, length)) {
         (Content::Certain, _) | (Content::Presumed(_), None) => Ok(0),
         (_, Some(false)) => Err(ImageError::WrongFooter { outer }),
