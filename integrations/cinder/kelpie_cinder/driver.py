@@ -92,7 +92,8 @@ class Driver(driver.BaseVD):  # type: ignore[misc]
             "max_over_subscription_ratio": self.configuration.max_over_subscription_ratio,
             "thin_provisioning_support": True,
             "thick_provisioning_support": False,
-            "sparse_copy_volume": True,
+            # Cinder would skip zeros even when it copies onto a used volume, as it does to reimage one.
+            "sparse_copy_volume": False,
             "QoS_support": True,
             "multiattach": False,
             # Nova can't tell a guest that a local device has grown.
@@ -109,6 +110,14 @@ class Driver(driver.BaseVD):  # type: ignore[misc]
         self._volumes.create(volume.name_id, volume.size * GIB, source, snapshot)
         if limits:
             self._volumes.limit(volume.name_id, limits)
+
+    def _note_server(self, volume: Any) -> None:
+        # One of Cinder's own jobs has no server.
+        server = next((it.instance_uuid for it in volume.volume_attachment if it.instance_uuid), volume.name_id)
+        try:
+            self._volumes.note_server(volume.name_id, server)
+        except Refused as refusal:
+            LOG.warning("Schedules can't tell which server has %s: %s", volume.name, refusal)
 
     @reported
     def create_volume(self, volume: Any) -> None:
@@ -160,6 +169,7 @@ class Driver(driver.BaseVD):  # type: ignore[misc]
         # Cinder doesn't tell a driver when a type's limits are edited.
         if limits := limits_of(volume.volume_type_id):
             self._volumes.limit(volume.name_id, limits)
+        self._note_server(volume)
         path = self._volumes.attach(volume.name_id, connector["host"])
         return {"driver_volume_type": "local", "data": {"device_path": path, "discard": True}}
 
@@ -176,7 +186,12 @@ class Driver(driver.BaseVD):  # type: ignore[misc]
         """Every node serves every disk."""
 
     def ensure_export(self, context: Any, volume: Any) -> None:
-        """Reservations outlast restarts."""
+        """Reservations outlast restarts. Release 0.4.0 attached volumes without saying for which server."""
+        try:
+            self._note_server(volume)
+        except Error as error:
+            # Cinder would put a volume that works into the state `error`.
+            LOG.warning("%s will be labelled with its server at the next start: %s", volume.name, error)
 
     def remove_export(self, context: Any, volume: Any) -> None:
         """There is none."""

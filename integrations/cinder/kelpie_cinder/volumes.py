@@ -17,6 +17,8 @@ LOG = logging.getLogger(__name__)
 LABEL = "cinder/volume"
 # The id of the disk that a clone was meant to be of.
 SOURCE_LABEL = "cinder/source-disk"
+# Every volume has the one OWNER, so Kelpie's schedules go by this to take a server's volumes together.
+SERVER_LABEL = "cinder/server"
 # It marks a disk in the trash, and what is left of a deleted disk whose snapshots were kept.
 DELETED_LABEL = "kelpie/deleted"
 OWNER = "cinder"
@@ -95,6 +97,10 @@ class Volumes:
 
     def revert(self, volume: str, snapshot: str) -> None:
         self._command(volume, {"rollback": {"snapshot": snapshot_name(snapshot)}})
+
+    def note_server(self, volume: str, server: str) -> None:
+        command = {"label": {"labels": {SERVER_LABEL: server}}}
+        self._change(volume, lambda disk: disk and disk["labels"].get(SERVER_LABEL) != server and command)
 
     def attach(self, volume: str, node: str) -> str:
         """Returns the path of a device on that node's host. It is refused while another host has the volume."""

@@ -5,10 +5,13 @@ import os
 import signal
 import socket
 import subprocess
+import sys
 import tempfile
 import time
 import unittest
 import uuid
+from types import SimpleNamespace
+from unittest import mock
 
 from kelpie_cinder.api import Api, Error, Refused, Retry
 from kelpie_cinder.volumes import LABEL, Limits, Volumes
@@ -46,6 +49,17 @@ def setUpModule():
 
 def connect(addresses=(ADDRESS,), kind=Api, timeout=TIMEOUT):
     return Volumes(kind(addresses, AUTHORITY.name, timeout), *TOKENS)
+
+
+def load_driver():
+    """The class that Cinder calls, over stand-ins for Cinder."""
+    cinder = mock.MagicMock()
+    cinder.driver.BaseVD = object
+    with mock.patch.dict(sys.modules, dict.fromkeys(["cinder", "cinder.volume", "oslo_config"], cinder)):
+        from kelpie_cinder.driver import Driver
+    driver = Driver.__new__(Driver)
+    driver.configuration, driver._volumes = mock.MagicMock(), connect()
+    return driver
 
 
 class LosingAnswers(Api):
@@ -163,6 +177,32 @@ class Disks(unittest.TestCase):
         volumes.delete(clone)
         volumes.create(clone, MIB, source)
         self.assertEqual(kelpie(f"disk show volume-{clone}")["parent"]["disk"], f"moved-{source}")
+
+    def test_cinder_is_never_told_that_it_may_skip_zeros(self):
+        """Bug 4365. It would, when it reimages a used volume."""
+        driver = load_driver()
+        with mock.patch.object(Volumes, "restore_devices"):
+            driver._update_volume_stats()
+        self.assertFalse(driver._stats.get("sparse_copy_volume"))
+
+    def test_an_attached_volume_says_which_server_has_it(self):
+        """Bug 4368."""
+        driver, name = load_driver(), new_id()
+        driver._volumes.create(name, MIB)
+
+        def used_by(*servers):
+            attachments = [SimpleNamespace(instance_uuid=it) for it in servers]
+            return SimpleNamespace(name=name, name_id=name, volume_type_id=None, volume_attachment=attachments)
+
+        def server():
+            return kelpie(f"disk show volume-{name}")["labels"].get("cinder/server")
+
+        driver.ensure_export(None, used_by("first"))
+        self.assertEqual(server(), "first")
+        for servers, expected in [([None, "second"], "second"), ([], name)]:
+            with mock.patch.object(Volumes, "attach"):
+                driver.initialize_connection(used_by(*servers), {"host": "n0"})
+            self.assertEqual(server(), expected)
 
     def test_another_owners_reservation_is_neither_ended_nor_deleted(self):
         volumes, volume = connect(), new_id()

@@ -18,7 +18,7 @@ fn volumes_outlast_lost_answers_renames_and_dead_hosts() {
         cluster.flag(0, "api"),
         cluster.pid(4)
     ));
-    said.says("Ran 7 tests");
+    said.says("Ran 9 tests");
 }
 
 #[test]
