@@ -118,14 +118,20 @@ impl<'a> Creation<'a> {
             Box::pin(self.check_key(&copied, &records)).await?;
         }
         let is_full = is_full || copied.first().is_some_and(|(_, newest)| newest.depth >= self.depth_max);
-        if repository.looks_new().await? {
-            if let Some(used) = earlier.first() {
-                let snapshot = format!("{}@{}", self.disk, used.snapshot.name);
-                return Err(Error::StoreLooksNew { url: repository.location.url.clone(), snapshot });
-            }
+        let looks_new = repository.looks_new().await?;
+        if let Some(used) = earlier.first()
+            && (looks_new || (records.is_empty() && self.is_stranger_here(disk, used).await?))
+        {
+            let snapshot = format!("{}@{}", self.disk, used.snapshot.name);
+            return Err(Error::StoreLooksNew { url: repository.location.url.clone(), snapshot });
+        }
+        if looks_new {
             repository.begin().await?;
         } else {
             repository.mark().await?;
+        }
+        if given.is_none() {
+            repository.enter([File::Seen(disk.identity())]).await?;
         }
         let _mounted = repository.location.directory.as_deref().map(directory::keep_mounted).transpose()?;
         let base = Box::pin(self.find_base(disk, &copied, is_full, &mut notes)).await?;
@@ -229,6 +235,15 @@ impl<'a> Creation<'a> {
         })
     }
 
+    /// Whether `used` was surely taken for another store than is at the URL now. Another disk's first backup may have
+    /// begun this one under the bare mount point.
+    async fn is_stranger_here(&self, disk: &impl Snapshots, used: &Earlier) -> Result<bool> {
+        let repository = self.repository;
+        Ok(repository.exists(File::AllSeen).await?
+            && !repository.exists(File::Seen(disk.identity())).await?
+            && !repository.exists(File::Increment(used.id)).await?)
+    }
+
     /// The store may have been exchanged for a while, as by a lazy unmount.
     async fn check_is_stored(&self, id: Id) -> Result {
         let mut inspection = Inspection::new(self.repository);
@@ -292,12 +307,27 @@ impl<'a> Creation<'a> {
                 later if later.is_empty() => newest.key_id().into_iter().collect(),
                 later => later,
             },
+            None if records.is_empty() && given.is_none() => {
+                return Box::pin(self.check_name_is_plain()).await;
+            }
             None => records.values().filter_map(Increment::key_id).collect(),
         };
         match used.first().filter(|_| given.is_none_or(|id| !used.contains(&id))) {
             Some(&needed) => {
                 Err(Error::ChainHasOtherKey { needed: needed.into(), given: given.map(String::from) })
             }
+            None => Ok(()),
+        }
+    }
+
+    /// A disk that has been restored has a new id, and its name is all that tells of its earlier backups.
+    async fn check_name_is_plain(&self) -> Result {
+        let records = self.repository.records_of(&DiskKey::Name(self.disk.into())).await?;
+        if records.values().all(|it| it.key_id().is_none()) {
+            return Ok(());
+        }
+        match self.repository.backups_of(self.disk).await?.backups.last().and_then(Backup::key_id) {
+            Some(needed) => Err(Error::ChainHasOtherKey { needed: needed.into(), given: None }),
             None => Ok(()),
         }
     }

@@ -45,7 +45,7 @@ pub enum Error {
     )]
     BadListing { folder: String },
     #[error(
-        "this disk has been backed up to {url}, but nothing is there now; mount it, or if it was emptied on purpose, run \
+        "this disk has been backed up to {url}, but nothing is there now that knows it; mount it, or if it was emptied on purpose, run \
          `kelpie snapshot delete {snapshot}`"
     )]
     StoreLooksNew { url: String, snapshot: String },
@@ -65,7 +65,7 @@ pub enum Error {
     )]
     MirrorLostMap(String),
     #[error(
-        "this schedule has used {url}, but nothing is there now; mount it, or if it was emptied on purpose, back any disk \
+        "a schedule has used {url}, but nothing is there now; mount it, or if it was emptied on purpose, back any disk \
          up there with `kelpie backup create`"
     )]
     ScheduleLostStore { url: String },

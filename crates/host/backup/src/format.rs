@@ -89,6 +89,8 @@ pub const BY_NAME: &str = "by-name";
 pub const BY_ID: &str = "by-id";
 /// No disk can have this name.
 const ALL_ENTERED: &str = "_complete";
+const SEEN: &str = "_seen-";
+const ALL_SEEN: &str = "_seen";
 
 /// What a disk's increments are entered under. It displays as its folder.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -138,6 +140,10 @@ pub enum File {
     Entry(DiskKey, Id),
     /// Empty. Without it, the store may have many backups of earlier releases, which wrote no entries.
     AllEntered,
+    /// Empty, and never deleted. The disk with this identity has had a snapshot taken for this store.
+    Seen(String),
+    /// Empty. The store has had those from its start.
+    AllSeen,
 }
 
 impl File {
@@ -156,6 +162,8 @@ impl File {
             [DATA, id, number] => Self::Pack(Id::parse(id)?, number.parse().ok()?),
             [TOMBSTONES, id] => Self::Tombstone(Id::parse(id)?),
             [BY_NAME, ALL_ENTERED] => Self::AllEntered,
+            [BY_ID, ALL_SEEN] => Self::AllSeen,
+            [BY_ID, name] => Self::Seen(name.strip_prefix(SEEN)?.into()),
             [_, _, id] => Self::Entry(DiskKey::parse(path.rsplit_once('/')?.0)?, Id::parse(id)?),
             _ => return None,
         };
@@ -164,7 +172,7 @@ impl File {
 
     pub fn id(&self) -> Option<Id> {
         match *self {
-            Self::Manifest(_) | Self::Marker | Self::AllEntered => None,
+            Self::Manifest(_) | Self::Marker | Self::AllEntered | Self::Seen(_) | Self::AllSeen => None,
             Self::Child(id, _) | Self::Entry(_, id) | Self::Lengths(id) | Self::Outcome(id) => Some(id),
             Self::Increment(id) | Self::Index(id) | Self::Pack(id, _) | Self::Tombstone(id) => Some(id),
         }
@@ -248,6 +256,8 @@ impl fmt::Display for File {
             Self::Marker => write!(out, "{INCREMENTS}/{MARKER}"),
             Self::Entry(disk, id) => write!(out, "{disk}/{id}"),
             Self::AllEntered => write!(out, "{BY_NAME}/{ALL_ENTERED}"),
+            Self::Seen(disk) => write!(out, "{BY_ID}/{SEEN}{disk}"),
+            Self::AllSeen => write!(out, "{BY_ID}/{ALL_SEEN}"),
         }
     }
 }

@@ -41,6 +41,7 @@ pub struct Location {
     pub bucket: Option<Bucket>,
 }
 
+#[derive(PartialEq)]
 enum Place {
     Directory(PathBuf),
     Bucket(String, Path),
@@ -49,6 +50,15 @@ enum Place {
 /// It touches nothing.
 pub fn check_url(text: &str) -> Result {
     parse_url(text).map(drop)
+}
+
+/// Whether two URLs are spellings of one store's.
+pub fn is_one_place((one, other): (&str, &str)) -> bool {
+    let resolve = |url| match parse_url(url).ok()? {
+        Place::Directory(path) => Some(Place::Directory(path.canonicalize().unwrap_or(path))),
+        bucket => Some(bucket),
+    };
+    one == other || resolve(one).is_some_and(|it| Some(it) == resolve(other))
 }
 
 fn parse_url(text: &str) -> Result<Place> {

@@ -232,7 +232,7 @@ impl Repository {
     /// Marks a store that looks new.
     pub(crate) async fn begin(&self) -> Result {
         self.mark().await?;
-        self.enter([File::AllEntered]).await
+        self.enter([File::AllEntered, File::AllSeen]).await
     }
 
     /// Notes that backups are kept here, and tries the store's conditional writes on that note. They take the place of

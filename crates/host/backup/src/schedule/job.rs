@@ -9,12 +9,13 @@ use tokio::time::Instant;
 
 use super::Equipment;
 use super::expiry::{Taken, delete_snapshot, expire_backups, expired_snapshots, latest_backed_up, taken};
-use super::plan::{Vm, owner_of};
 use super::policy::Expired;
 use super::runs::backup_name;
+use super::vms::{Owner, Vm};
 use crate::disks::{Disk, Snapshots};
 use crate::error::{Error, Result};
 use crate::format::Run;
+use crate::location::is_one_place;
 use crate::{Creation, Repository};
 
 /// Each backup, prune and restore reads a few files for every increment of its chain, pruned ones too.
@@ -35,16 +36,28 @@ pub struct Job<'a> {
     pub saved: Cell<Option<u64>>,
 }
 
-/// Makes sure that the store is the one that the schedule has used, or that it has used none yet.
-pub async fn check_store(repository: &Repository, client: &Client, schedule: &Schedule) -> Result {
+/// Makes sure that the store is the one that schedules have used at this URL, or that they have used none yet. It says
+/// whether it is new, and marks nothing: a bare mount point that has been marked passes for the store from then on.
+pub async fn check_store(repository: &Repository, client: &Client, schedule: &Schedule) -> Result<bool> {
     if !repository.looks_new().await? {
-        return Ok(());
+        return Ok(false);
     }
-    let label = Some(format!("{SCHEDULE_LABEL}={}", schedule.id));
-    match client.find_snapshots(&SnapshotFilter { label, limit: Some(1), ..Default::default() }).await?[..] {
-        [] => repository.begin().await,
-        _ => Err(Error::ScheduleLostStore { url: repository.location.url.clone() }),
+    let has_this_store =
+        |it: &Schedule| it.to.as_deref().zip(schedule.to.as_deref()).is_some_and(is_one_place);
+    for other in client.schedules().await?.schedules.iter().filter(|it| has_this_store(it)) {
+        let filter = SnapshotFilter { limit: Some(1), ..snapshots_of(other) };
+        if !client.find_snapshots(&filter).await?.is_empty() {
+            // Another job may have marked it and taken that snapshot since the first look.
+            let is_lost = repository.looks_new().await?;
+            let url = repository.location.url.clone();
+            return if is_lost { Err(Error::ScheduleLostStore { url }) } else { Ok(false) };
+        }
     }
+    Ok(true)
+}
+
+fn snapshots_of(schedule: &Schedule) -> SnapshotFilter {
+    SnapshotFilter { label: Some(format!("{SCHEDULE_LABEL}={}", schedule.id)), ..Default::default() }
 }
 
 impl Job<'_> {
@@ -53,7 +66,7 @@ impl Job<'_> {
         for member in &self.vm.disks {
             match Disk::try_find(self.client, &member.name, &unused).await? {
                 Some((disk, it))
-                    if it.id == member.id && owner_of(&it) == member.owner && it.mirror.is_none() =>
+                    if it.id == member.id && Owner::of(&it) == member.owner && it.mirror.is_none() =>
                 {
                     disks.push(disk);
                 }
@@ -66,8 +79,10 @@ impl Job<'_> {
             }
             None => None,
         };
-        if let Some(repository) = &repository {
-            check_store(repository, self.client, self.schedule).await?;
+        if let Some(repository) = &repository
+            && check_store(repository, self.client, self.schedule).await?
+        {
+            repository.begin().await?;
         }
         let (run, all) = Box::pin(self.take(&disks, repository.as_ref())).await?;
         let places = Vec::from_iter(all.iter().map(|taken| taken.iter().rposition(|(it, _)| *it == run)));
@@ -77,7 +92,8 @@ impl Job<'_> {
         // One disk's failure stops neither the others' backups, nor the expiry that bounds its own snapshots.
         let mut failure = None;
         if let Some(repository) = &repository {
-            let run = run.of_backups(all.iter().zip(&places).map(|(taken, &place)| &taken[place].1));
+            let snapshots = Vec::from_iter(all.iter().zip(&places).map(|(taken, &place)| &taken[place].1));
+            let run = Box::pin(self.run_of_backups(repository, run, &disks, &snapshots)).await;
             for (nth, (disk, &place)) in disks.iter().zip(&places).enumerate() {
                 match Box::pin(self.back_up(repository, disk, run, &all[nth][place].1)).await {
                     Ok(()) => {
@@ -165,6 +181,30 @@ impl Job<'_> {
         let known = self.serial.get().filter(|it| it.0 == serial).unwrap_or((serial, Instant::now()));
         self.serial.set(Some(known));
         known.1.elapsed()
+    }
+
+    /// A VM that has stopped since its run may no longer be seen whole, and what is still to be backed up must match the
+    /// rest. If the other snapshots can't be found, it passes for an instant of its own, which is the safe side.
+    async fn run_of_backups(
+        &self,
+        repository: &Repository,
+        run: Run,
+        disks: &[Disk<'_>],
+        snapshots: &[&SnapshotInfo],
+    ) -> Run {
+        let own = run.of_backups(snapshots.iter().copied());
+        if disks.len() as u64 == run.disks {
+            return own;
+        }
+        // The search asks all of the schedule's disks, so it is made only if a backup is lacking.
+        for (disk, snapshot) in disks.iter().zip(snapshots) {
+            let name = backup_name(&disk.name, &disk.identity(), snapshot);
+            if !repository.has_succeeded(&name).await.unwrap_or(false) {
+                let found = self.client.find_snapshots(&snapshots_of(self.schedule)).await;
+                return found.ok().and_then(|found| run.of_whole_vm(snapshot, found)).unwrap_or(own);
+            }
+        }
+        own
     }
 
     async fn back_up(

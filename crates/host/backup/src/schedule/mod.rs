@@ -10,6 +10,7 @@ mod plan;
 pub(crate) mod policy;
 mod runner;
 mod runs;
+mod vms;
 
 pub use runner::{Health, Runner, Share};
 

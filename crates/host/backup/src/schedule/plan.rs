@@ -1,57 +1,51 @@
-//! Which disks a schedule is for, which of them are one VM's, and when each was last saved.
+//! Which disks a schedule is for, who has them, and when each was last saved.
 
 use std::cell::Cell;
 use std::collections::BTreeMap;
-use std::fmt;
 
 use futures::{StreamExt, stream};
 use kelpie_client::Client;
-use kelpie_node_api::{
-    DiskDetails, DiskFilter, DiskSummary, GROUP_SIZE_MAX, Schedule, UsageMode, VM_LABEL, device_owner,
-};
+use kelpie_node_api::{DiskFilter, DiskSummary, Schedule, UsageMode};
 
 use super::expiry::taken;
 use super::runs::backup_name;
+use super::vms::{self, Owner, Vm};
 use crate::Repository;
 use crate::disks::{Disk, Snapshots};
 use crate::error::Result;
 
 const LOOKS_AT_ONCE: usize = 16;
+/// In seconds. Up to this, a reserved disk is looked at twice a period.
+const LOOK_INTERVAL_MAX: u64 = 3600;
 
-/// The disks that are taken together.
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub struct Vm {
-    /// By id.
-    pub disks: Vec<Member>,
-}
-
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub struct Member {
-    pub name: String,
-    pub id: u64,
-    pub owner: Option<String>,
-}
-
-impl fmt::Display for Vm {
-    fn fmt(&self, out: &mut fmt::Formatter<'_>) -> fmt::Result {
-        out.write_str(&Vec::from_iter(self.disks.iter().map(|it| &*it.name)).join(", "))
-    }
-}
-
-/// What a listing doesn't say of a disk. It is asked once, and again when the disk's reservation has changed.
+/// What a listing doesn't say of a disk.
 #[derive(Clone, Default)]
 pub struct Known {
-    /// As of the last look. It is unset if that failed, or has been found out of date.
-    pub reserved_at: Option<Vec<String>>,
-    owner: Option<String>,
+    /// It is unset if the last look failed, or has been found out of date.
+    pub as_of: Option<Sighting>,
+    owner: Option<Owner>,
     is_mirror: bool,
     /// When its newest snapshot that is where it belongs was taken.
     pub saved: Option<u64>,
 }
 
-/// The VM that has the disk, if its reservation names one.
-pub fn owner_of(disk: &DiskDetails) -> Option<String> {
-    disk.reservation.as_ref()?.owner.clone().filter(|owner| *owner != device_owner(None))
+/// A disk is looked at again whenever this changes.
+#[derive(Clone, PartialEq, Eq)]
+pub struct Sighting {
+    reserved_at: Vec<String>,
+    /// A listing doesn't show that a disk has gone to another VM on the same host, and its last VM may be another
+    /// runner's. So this moves on regularly, for each disk at a time of its own.
+    round: u64,
+}
+
+impl Sighting {
+    /// `now` is in seconds.
+    pub fn of(disk: &DiskSummary, schedule: &Schedule, now: u64) -> Self {
+        let interval = (schedule.every / 2).clamp(1, LOOK_INTERVAL_MAX);
+        let lead = hash(&disk.id.to_string()) % interval;
+        let round = if disk.reserved_at.is_empty() { 0 } else { (now + lead) / interval };
+        Self { reserved_at: disk.reserved_at.clone(), round }
+    }
 }
 
 /// In one piece, since every page would cost the catalog nearly as much.
@@ -64,21 +58,24 @@ pub async fn list(client: &Client, schedule: &Schedule) -> Result<Vec<DiskSummar
     Ok(all)
 }
 
-/// Gives what there is to learn of those disks of which `known` is out of date. A disk that doesn't answer is left out.
+/// Fills in the rest of what is known of each disk, given its `as_of` and any `saved`. One that doesn't answer is left out.
 pub async fn look(
     client: &Client,
     repository: Option<&Repository>,
     schedule: &Schedule,
-    disks: Vec<&DiskSummary>,
+    disks: Vec<(&DiskSummary, Known)>,
 ) -> Vec<(u64, Known)> {
-    let look_at = async |listed: &DiskSummary| {
+    let look_at = async |(listed, Known { as_of, saved, .. }): (&DiskSummary, Known)| {
         let unused = Cell::new(false);
         let (disk, details) =
             Disk::find(client, &listed.name, &unused).await.ok().filter(|(it, _)| it.id == listed.id)?;
         // Whose it is matters more, so that is kept though the store fails.
-        let saved = Box::pin(last_saved(&disk, repository, schedule)).await.ok().flatten();
-        let (owner, is_mirror) = (owner_of(&details), details.mirror.is_some());
-        Some((listed.id, Known { reserved_at: Some(listed.reserved_at.clone()), owner, is_mirror, saved }))
+        let saved = match saved {
+            None => Box::pin(last_saved(&disk, repository, schedule)).await.ok().flatten(),
+            known => known,
+        };
+        let (owner, is_mirror) = (Owner::of(&details), details.mirror.is_some());
+        Some((listed.id, Known { as_of, owner, is_mirror, saved }))
     };
     stream::iter(disks).map(look_at).buffer_unordered(LOOKS_AT_ONCE).filter_map(async |it| it).collect().await
 }
@@ -99,31 +96,20 @@ async fn last_saved(
 }
 
 impl Known {
-    /// A mirror may be promoted, and no listing shows that.
-    pub fn is_current(&self, disk: &DiskSummary) -> bool {
-        self.reserved_at.as_ref() == Some(&disk.reserved_at) && !self.is_mirror
+    /// What to give [`look`], unless this is current. A mirror may be promoted, and no listing shows that.
+    pub fn if_outdated(known: Option<&Self>, sighting: Sighting) -> Option<Self> {
+        let is_current = known.is_some_and(|it| it.as_of.as_ref() == Some(&sighting) && !it.is_mirror);
+        (!is_current).then(|| Self { as_of: Some(sighting), ..known.cloned().unwrap_or_default() })
     }
 }
 
-/// Each VM, by a key that stays while its disks do. It also gives the keys of those that are too large to be taken together.
+/// As [`vms::group`], without the mirrors.
 pub fn group(disks: &[DiskSummary], known: &BTreeMap<u64, Known>) -> (BTreeMap<String, Vm>, Vec<String>) {
-    let owner = |disk: &DiskSummary| known.get(&disk.id)?.owner.as_ref();
-    let label = |disk: &DiskSummary| disk.labels.get(VM_LABEL).filter(|it| !it.is_empty()).cloned();
-    let labels_of_owners: BTreeMap<_, _> = disks.iter().filter_map(|it| owner(it).zip(label(it))).collect();
-    let mut vms = BTreeMap::<String, Vm>::new();
-    for disk in disks.iter().filter(|it| !known.get(&it.id).is_some_and(|it| it.is_mirror)) {
-        let key = match (label(disk).or_else(|| labels_of_owners.get(owner(disk)?).cloned()), owner(disk)) {
-            (Some(label), _) => format!("the label {VM_LABEL}={label}"),
-            (None, Some(owner)) => format!("the owner {owner}"),
-            (None, None) => disk.id.to_string(),
-        };
-        let member = Member { name: disk.name.clone(), id: disk.id, owner: owner(disk).cloned() };
-        vms.entry(key).or_insert(Vm { disks: Vec::new() }).disks.push(member);
-    }
-    let (too_large, members): (Vec<_>, Vec<_>) =
-        vms.extract_if(.., |_, vm| vm.disks.len() > GROUP_SIZE_MAX).unzip();
-    vms.extend(
-        members.into_iter().flat_map(|vm| vm.disks).map(|it| (it.id.to_string(), Vm { disks: vec![it] })),
-    );
-    (vms, too_large)
+    let disks = disks.iter().map(|disk| (disk, known.get(&disk.id)));
+    let disks = disks.filter(|(_, known)| !known.is_some_and(|it| it.is_mirror));
+    vms::group(&Vec::from_iter(disks.map(|(disk, known)| (disk, known.and_then(|it| it.owner.as_ref())))))
+}
+
+pub fn hash(text: &str) -> u64 {
+    u64::from_le_bytes(*blake3::hash(text.as_bytes()).as_bytes().first_chunk().expect("a hash is longer"))
 }

@@ -36,9 +36,9 @@ pub struct Expired {
 
 /// `disks` has a list for each disk of one VM, oldest first, and `period` is when the present one began, by the runner's clock.
 pub fn expired(schedule: &Schedule, period: u64, disks: &[Vec<Point>]) -> Vec<Vec<Expired>> {
-    let (complete, in_sight) = (complete_runs(disks), runs_in_sight(disks));
+    let (complete, holders) = (complete_runs(disks), holders(disks, |_| true));
     let of_disk = |points: &Vec<Point>| {
-        let judge = Judge { schedule, period, points, complete: &complete, in_sight: &in_sight };
+        let judge = Judge { schedule, period, points, complete: &complete, holders: &holders };
         // For each rule but the first, those that it keeps as the first of their periods.
         let (mut firsts, mut expired) = (vec![Vec::new(); schedule.keep.len() - 1], Vec::new());
         for place in 0..points.len() {
@@ -55,15 +55,9 @@ pub fn expired(schedule: &Schedule, period: u64, disks: &[Vec<Point>]) -> Vec<Ve
     disks.iter().map(of_disk).collect()
 }
 
-/// Those from which the whole VM can be restored. Only they count, so its disks all keep the same.
-fn complete_runs(disks: &[Vec<Point>]) -> BTreeSet<Run> {
-    let mut holders = BTreeMap::<Run, BTreeSet<usize>>::new();
-    for (nth, points) in disks.iter().enumerate() {
-        points
-            .iter()
-            .filter(|it| it.is_whole)
-            .for_each(|it| _ = holders.entry(it.run).or_default().insert(nth));
-    }
+/// Those from which the whole VM can be restored. Only they count, so its disks all keep the same. Each has its disks.
+fn complete_runs(disks: &[Vec<Point>]) -> BTreeMap<Run, BTreeSet<usize>> {
+    let mut holders = holders(disks, |it| it.is_whole);
     let first_serials =
         Vec::from_iter(disks.iter().map(|points| points.iter().map(|it| it.run.serial).min()));
     let is_complete = |run: &Run, holders: &BTreeSet<usize>| {
@@ -72,40 +66,47 @@ fn complete_runs(disks: &[Vec<Point>]) -> BTreeSet<Run> {
             |nth| !holders.contains(&nth) && first_serials[nth].is_some_and(|it| it < run.serial);
         holders.len() as u64 >= run.disks && !(0..disks.len()).any(is_left_out)
     };
-    holders.iter().filter(|(run, holders)| is_complete(run, holders)).map(|(&run, _)| run).collect()
+    holders.retain(|run, holders| is_complete(run, holders));
+    holders
 }
 
-/// Those that have no disk but these. A VM may seem to have fewer than it has, as when one of them doesn't answer.
-fn runs_in_sight(disks: &[Vec<Point>]) -> BTreeSet<Run> {
-    let mut counts = BTreeMap::<Run, u64>::new();
-    for points in disks {
-        BTreeSet::from_iter(points.iter().map(|it| it.run))
-            .into_iter()
-            .for_each(|it| *counts.entry(it).or_default() += 1);
+/// For each run, the disks that have it, by their places among the VM's.
+fn holders(disks: &[Vec<Point>], counts: impl Fn(&Point) -> bool) -> BTreeMap<Run, BTreeSet<usize>> {
+    let mut holders = BTreeMap::<Run, BTreeSet<usize>>::new();
+    for (nth, points) in disks.iter().enumerate() {
+        points
+            .iter()
+            .filter(|it| counts(it))
+            .for_each(|it| _ = holders.entry(it.run).or_default().insert(nth));
     }
-    counts.into_iter().filter(|&(run, count)| count >= run.disks).map(|(run, _)| run).collect()
+    holders
 }
 
 struct Judge<'a> {
     schedule: &'a Schedule,
     period: u64,
     points: &'a [Point],
-    complete: &'a BTreeSet<Run>,
-    in_sight: &'a BTreeSet<Run>,
+    complete: &'a BTreeMap<Run, BTreeSet<usize>>,
+    holders: &'a BTreeMap<Run, BTreeSet<usize>>,
 }
 
 impl Judge<'_> {
     fn counts(&self, place: usize) -> bool {
-        self.points[place].is_whole && self.complete.contains(&self.points[place].run)
+        self.points[place].is_whole && self.complete.contains_key(&self.points[place].run)
+    }
+
+    /// Whether `other` counts, and is known to have every disk that `point`'s run had. A VM may seem to have fewer than
+    /// it has, as when one of them doesn't answer.
+    fn covers(&self, other: usize, point: &Point) -> bool {
+        let (run, had) = (&self.points[other].run, &self.holders[&point.run]);
+        let has_all = || had.len() as u64 >= point.run.disks && had.is_subset(&self.complete[run]);
+        self.counts(other) && (run.vm == point.run.vm || has_all())
     }
 
     /// `None` if some rule keeps it. `stand_ins` has an answer for each rule but the first.
     fn witnesses(&self, place: usize, stand_ins: &[Option<usize>]) -> Option<Vec<usize>> {
         let point = &self.points[place];
-        // A follower must be known to have every disk that this run had.
-        let covers = |it: usize| self.in_sight.contains(&point.run) || self.points[it].run.vm == point.run.vm;
-        let mut witnesses =
-            Vec::from_iter(point.later.iter().copied().filter(|&it| self.counts(it) && covers(it)));
+        let mut witnesses = Vec::from_iter(point.later.iter().copied().filter(|&it| self.covers(it, point)));
         let followers = BTreeSet::from_iter(witnesses.iter().map(|&it| self.points[it].run));
         let newest = witnesses.iter().map(|&it| &self.points[it]).max_by_key(|it| it.run.serial)?;
         let age = self.age(point, newest);
@@ -151,6 +152,7 @@ impl Judge<'_> {
             period_of(&it.run, rule) == period_of(&point.run, rule)
                 && gap < rule.period
                 && it.later.contains(&place)
+                && self.covers(first, point)
         })
     }
 }

@@ -14,7 +14,8 @@ use tokio::time::{Instant, sleep};
 
 use super::Equipment;
 use super::job::{Job, check_store};
-use super::plan::{self, Known, Vm};
+use super::plan::{self, Known, Sighting, hash};
+use super::vms::Vm;
 use crate::error::{Error, Result};
 use crate::format::Id;
 
@@ -107,10 +108,6 @@ impl Complaints {
 
 fn now() -> Duration {
     UNIX_EPOCH.elapsed().unwrap_or_default()
-}
-
-fn hash(text: &str) -> u64 {
-    u64::from_le_bytes(*blake3::hash(text.as_bytes()).as_bytes().first_chunk().expect("a hash is longer"))
 }
 
 /// When the period began whose run is the latest to be due, and how long ago that became due.
@@ -217,7 +214,7 @@ impl<'a> Runner<'a> {
             Some(Ok(None)) => {
                 return Ok(vec!["its store is not among this runner's, so it is left to another".into()]);
             }
-            Some(Ok(Some(it))) => check_store(&it, client, schedule).await.map(|()| Some(it)),
+            Some(Ok(Some(it))) => check_store(&it, client, schedule).await.map(|_| Some(it)),
             Some(Err(error)) => Err(error),
         };
         tracked.is_store_down.set(repository.is_err());
@@ -225,9 +222,11 @@ impl<'a> Runner<'a> {
         match &repository {
             Err(error) => complaints.push(error.to_string()),
             Ok(repository) => {
-                let is_current =
-                    |disk: &_, id| tracked.known.borrow().get(&id).is_some_and(|it| it.is_current(disk));
-                let outdated = disks.iter().filter(|it| !is_current(it, it.id)).collect();
+                let outdated = disks.iter().filter_map(|disk| {
+                    let sighting = Sighting::of(disk, schedule, now().as_secs());
+                    Some((disk, Known::if_outdated(tracked.known.borrow().get(&disk.id), sighting)?))
+                });
+                let outdated = outdated.collect();
                 for (id, mut found) in
                     Box::pin(plan::look(client, repository.as_ref(), schedule, outdated)).await
                 {
@@ -331,7 +330,7 @@ impl<'a> Runner<'a> {
                 let mut known = tracked.known.borrow_mut();
                 let known = known.entry(disk.id).or_default();
                 known.saved = job.saved.get().map(|it| it.min(now().as_secs())).or(known.saved);
-                known.reserved_at.take_if(|_| matches!(outcome, Err(Error::VmChanged)));
+                known.as_of.take_if(|_| matches!(outcome, Err(Error::VmChanged)));
             }
             outcome
         };

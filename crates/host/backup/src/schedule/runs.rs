@@ -2,7 +2,7 @@
 
 use std::time::{Duration, UNIX_EPOCH};
 
-use kelpie_node_api::{SCHEDULE_LABEL, Schedule, SnapshotInfo};
+use kelpie_node_api::{FoundSnapshot, SCHEDULE_LABEL, Schedule, SnapshotInfo};
 
 use crate::digest;
 use crate::format::Run;
@@ -33,6 +33,15 @@ impl Run {
     pub(crate) fn of_backups<'a>(self, snapshots: impl Iterator<Item = &'a SnapshotInfo>) -> Self {
         let each = snapshots.map(|it| format!("{} {}", it.created, it.content_id));
         Self { instant: short_hash(&Vec::from_iter(each)), ..self }
+    }
+
+    /// The same, from one of its snapshots and a search that should have the others. They were all given one time.
+    pub(crate) fn of_whole_vm(self, one: &SnapshotInfo, mut found: Vec<FoundSnapshot>) -> Option<Self> {
+        found.retain(|it| it.snapshot.name == one.name && it.snapshot.created == one.created);
+        found.sort_by_key(|it| it.disk_id);
+        let is_whole = found.len() as u64 == self.disks
+            && found.iter().any(|it| it.snapshot.content_id == one.content_id);
+        is_whole.then(|| self.of_backups(found.iter().map(|it| &it.snapshot)))
     }
 
     /// Only the label says whose a snapshot is. The rest is in its name, since the catalog indexes every label.

@@ -5,12 +5,12 @@ use std::sync::Arc;
 use fastrand::Rng;
 use object_store::memory::InMemory;
 
-use super::disk::restore;
+use super::disk::{MemoryDisk, Truth, restore};
 use super::overlaps::back_up;
 use super::store::{Faults, all_files, connect};
 use super::{named, prune};
 use crate::error::Error;
-use crate::format::{File, Id, Increment, Index};
+use crate::format::{File, Id, Increment, Index, spare_name};
 
 /// Bug 3080.
 #[tokio::test(start_paused = true)]
@@ -54,4 +54,39 @@ async fn a_request_that_times_out_is_made_anew() {
         assert_eq!(repository.read::<Index>(File::Index(id)).await.unwrap().written, index.written);
     }
     assert!(began.elapsed() > 3 * crate::location::S3_TIMEOUT, "too few requests timed out");
+}
+
+/// Bug 4367.
+#[tokio::test(start_paused = true)]
+async fn a_store_that_another_disk_has_begun_does_not_pass_for_this_disks() {
+    let (truth, random) = (Truth::default(), &mut Rng::with_seed(1));
+    let [mounted, bare] = [(); 2].map(|()| connect(&Arc::default(), Faults::default(), random));
+    let [old, new] = [(); 2].map(|()| MemoryDisk::new(&truth));
+    new.state.borrow_mut().id = 1;
+    old.back_up(&mounted, "monday", false).await.unwrap();
+    new.back_up(&bare, "new", false).await.unwrap();
+    assert!(matches!(old.back_up(&bare, "tuesday", false).await, Err(Error::StoreLooksNew { .. })));
+
+    // Its own store still knows it once all of its backups have gone, and the error's way out works.
+    prune(&mounted, named(&["monday"]), true).await.unwrap();
+    old.back_up(&mounted, "tuesday", false).await.unwrap();
+    old.state.borrow_mut().snapshots.clear();
+    old.back_up(&bare, "wednesday", false).await.unwrap();
+}
+
+// Known issue: bug 4377.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the name is another backup's")]
+async fn a_name_stays_its_backups_though_a_racing_write_is_let_through() {
+    let (files, truth) = (Arc::default(), Truth::default());
+    let repository = connect(&files, Faults::default(), &mut Rng::with_seed(1));
+    let [first, second] = [(); 2].map(|()| MemoryDisk::new(&truth));
+    second.state.borrow_mut().id = 1;
+    let id = first.back_up(&repository, "name", false).await.unwrap();
+    // The store judged the second's condition before the first's manifest had landed.
+    repository.delete(&File::Manifest("name".into())).await.unwrap();
+    second.back_up(&repository, "name", false).await.unwrap();
+    prune(&repository, named(&[]), true).await.unwrap();
+    assert!(repository.backup(&spare_name("name", id)).await.is_ok(), "a backup is lost");
+    assert_eq!(repository.backup("name").await.unwrap().id(), id, "the name is another backup's");
 }

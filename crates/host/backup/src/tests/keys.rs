@@ -161,3 +161,36 @@ async fn a_prune_needs_the_key_only_to_thin_packs() {
     let restored = restore_by_name(&owner, &format!("second-{second}")).await.unwrap();
     assert_eq!(restored, disk.state.borrow().image);
 }
+
+/// Bug 4375.
+#[tokio::test(start_paused = true)]
+async fn a_restored_disk_is_not_sent_in_the_clear_unasked() {
+    let (files, truth) = (Arc::default(), Truth::default());
+    let disks = [0, 1, 2].map(|id| {
+        let disk = MemoryDisk::new(&truth);
+        disk.state.borrow_mut().id = id;
+        disk
+    });
+    disks[0].back_up(&open(&files, Some(key(1))), "before", false).await.unwrap();
+    let refused = disks[1].back_up(&open(&files, None), "after", false).await;
+    assert!(matches!(refused, Err(Error::ChainHasOtherKey { given: None, .. })), "{refused:?}");
+    disks[1].back_up(&open(&files, None), "after", true).await.unwrap();
+    disks[1].back_up(&open(&files, None), "later", false).await.unwrap();
+    disks[2].back_up(&open(&files, Some(key(2))), "anothers", false).await.unwrap();
+}
+
+// Known issue: bug 4376.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "it restores as the earlier one")]
+async fn a_store_cannot_bring_back_the_last_backup_of_a_name() {
+    let (files, truth) = (Arc::<InMemory>::default(), Truth::default());
+    let (disk, owner) = (MemoryDisk::new(&truth), open(&files, Some(key(1))));
+    disk.back_up(&owner, "latest", false).await.unwrap();
+    let copy = open(&Arc::new(files.fork()), Some(key(1)));
+    prune(&owner, named(&["latest"]), false).await.unwrap();
+    disk.state.borrow_mut().image.fill(2);
+    disk.back_up(&owner, "latest", false).await.unwrap();
+    if let Ok(image) = restore_by_name(&copy, "latest").await {
+        assert_eq!(image, disk.state.borrow().image, "it restores as the earlier one");
+    }
+}

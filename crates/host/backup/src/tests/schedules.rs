@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use fastrand::Rng;
-use kelpie_node_api::{KeepRule, Schedule};
+use kelpie_node_api::{FoundSnapshot, KeepRule, Schedule};
 use object_store::ObjectStoreExt;
 
 use super::disk::{MemoryDisk, Truth, restore};
@@ -160,7 +160,11 @@ fn a_run_needs_its_followers_and_all_three_ages() {
 
 /// Each has its day, and the disks that it was taken with. Gives the days that expire on each disk.
 fn expiring(disks: &[&[(u64, &str)]], today: u64) -> Vec<Vec<u64>> {
-    let schedule = schedule(&[(2, 1)]);
+    expiring_under(&[(2, 1)], disks, today)
+}
+
+fn expiring_under(rules: &[(u64, u64)], disks: &[&[(u64, &str)]], today: u64) -> Vec<Vec<u64>> {
+    let schedule = schedule(rules);
     let points = |runs: &&[(u64, &str)]| {
         let point = |(place, &(day, members)): (usize, &(u64, &str))| {
             let identities = Vec::from_iter(members.chars().map(String::from));
@@ -186,6 +190,32 @@ fn runs_of_fewer_disks_never_take_the_place_of_the_whole_vms() {
     first.extend([(7, "ab"), (8, "ab")]);
     let second = [(1, "ab"), (2, "ab"), (7, "ab"), (8, "ab")];
     assert_eq!(expiring(&[&first, &second], 8), [vec![1, 2, 3, 4, 5, 6], vec![1, 2]]);
+}
+
+/// Bug 4370.
+#[test]
+fn a_weeks_first_run_stands_in_for_no_run_that_has_more_disks() {
+    // On Monday the second disk had yet to be added, or the VM was stopped.
+    let first = Vec::from_iter((0..7).map(|day| (A_MONDAY + day, if day == 0 { "a" } else { "ab" })));
+    let expired = expiring_under(&[(2, 1), (4, 7)], &[&first, &first[1..]], A_MONDAY + 6);
+    assert_eq!(expired, [[2, 3, 4].map(|day| A_MONDAY + day); 2], "Tuesday's is the week's run of both");
+}
+
+/// Bug 4371.
+#[test]
+fn one_disk_finds_its_runs_instant_only_among_all_of_the_same_snapshots() {
+    let run = Run::after(None, Duration::ZERO, &schedule(&[(2, 1)]), DAY, &["a".into(), "b".into()]);
+    let found = |disk_id: u64, name: &str, created: u64| -> FoundSnapshot {
+        let fields = serde_json::json!({
+            "disk": "d", "disk_id": disk_id, "name": name, "size": 0, "created": created, "clones": 0,
+            "content_id": format!("{disk_id}"),
+        });
+        serde_json::from_value(fields).unwrap()
+    };
+    let (a, b) = (found(1, "run", 5), found(2, "run", 5));
+    let whole = run.of_backups([&a.snapshot, &b.snapshot].into_iter());
+    assert_eq!(run.of_whole_vm(&b.snapshot, vec![b.clone(), found(1, "other", 5), a]), Some(whole));
+    assert_eq!(run.of_whole_vm(&b.snapshot, vec![b.clone(), found(1, "run", 6)]), None);
 }
 
 /// Bugs 3841 and 3842.

@@ -55,7 +55,11 @@ pub async fn all_files(files: &InMemory) -> Vec<ObjectMeta> {
 
 pub async fn files_but_markers(files: &InMemory) -> Vec<String> {
     let paths = all_files(files).await.into_iter().map(|it| it.location.to_string());
-    paths.filter(|it| !matches!(File::parse(it), Some(File::Marker | File::AllEntered))).collect()
+    paths
+        .filter(|it| {
+            !matches!(File::parse(it), Some(File::Marker | File::AllEntered | File::Seen(_) | File::AllSeen))
+        })
+        .collect()
 }
 
 pub async fn bytes_used(files: &InMemory) -> u64 {

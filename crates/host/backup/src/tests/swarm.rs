@@ -144,7 +144,8 @@ impl World<'_> {
         let full = connect(&self.files, Faults { capacity: Some(0), ..Faults::default() }, random);
         let all = full.backups().await.unwrap().backups;
         prune(&full, named(&Vec::from_iter(all.iter().map(|it| it.name()))), true).await.unwrap();
-        let left = Vec::from_iter(all_files(&self.files).await.iter().map(|it| it.location.to_string()));
+        let mut left = Vec::from_iter(all_files(&self.files).await.iter().map(|it| it.location.to_string()));
+        left.retain(|it| !matches!(File::parse(it), Some(File::Seen(_) | File::AllSeen)));
         assert_eq!(left, [File::AllEntered, File::Marker].map(|it| it.to_string()), "seed {}", self.seed);
     }
 }

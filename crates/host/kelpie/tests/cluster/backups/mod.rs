@@ -22,12 +22,13 @@ fn repository(cluster: &Cluster) -> String {
     format!("file://{}", cluster.path("backups").display())
 }
 
-/// In order of path, without the two empty files that mark a store for good.
+/// In order of path, without the empty files that mark a store for good.
 fn files_under(folder: &Path) -> Vec<PathBuf> {
     let entries = std::fs::read_dir(folder).unwrap().map(|entry| entry.unwrap().path());
     let mut files: Vec<_> =
         entries.flat_map(|it| if it.is_dir() { files_under(&it) } else { vec![it] }).collect();
     files.retain(|it| !it.ends_with("increments/mark") && !it.ends_with("by-name/_complete"));
+    files.retain(|it| !it.to_string_lossy().contains("/by-id/_seen"));
     files.sort();
     files
 }

@@ -192,3 +192,49 @@ fn two_runners_keep_a_vms_backups_whole_and_of_one_instant_while_they_and_nodes_
     await_text(&cluster, "four.prom", "kelpie_schedule_failing_disks{schedule=\"s\"} 0");
     until("old snapshots to go", || cluster.names("snapshot list odd"), |all| all.len() == 1);
 }
+
+/// Bug 4366.
+#[test]
+fn a_disk_that_changes_its_vm_on_one_host_is_still_some_runners() {
+    let cluster = Cluster::start(3);
+    cluster.run("disk create a --size 1M --label plan=gold");
+    cluster.attach("a", 0, "--owner vm2");
+    cluster.run("schedule add s --label plan=gold --every 1s --keep 100s");
+    // By their hashes, vm2 is in the first share, and vm3 in the second.
+    let runner = Runner::start(&cluster, "two", "--share 2/2");
+    await_text(&cluster, "two.prom", "kelpie_schedule_disks{schedule=\"s\"} 0");
+    // So that no listing falls between the two.
+    let signal = |name: &str| cluster.shell(&format!("kill -{name} {}", runner.0.id()));
+    signal("STOP");
+    cluster.run("disk detach a --node n0");
+    cluster.attach("a", 0, "--owner vm3");
+    signal("CONT");
+    await_text(&cluster, "two.log", "took s-");
+}
+
+/// Bug 4367.
+#[test]
+fn no_schedule_begins_a_store_in_the_place_of_anothers() {
+    let cluster = Cluster::start(3);
+    let url = repository(&cluster);
+    let add = |name: &str, url: &str| {
+        cluster.run(&format!("schedule add {name} --label plan={name} --every 1s --keep 100s --to {url}"))
+    };
+    add("gold", &url);
+    let runner = Runner::start(&cluster, "one", "");
+    await_text(&cluster, "one.prom", "kelpie_schedule_disks{schedule=\"gold\"} 0");
+    assert!(!cluster.path("backups/increments").exists(), "an idle schedule has marked the store");
+    cluster.run("disk create a --size 1M --label plan=gold");
+    await_text(&cluster, "one.log", "backed a up");
+    drop(runner);
+
+    cluster.shell("mv backups away");
+    add("silver", &format!("{url}/"));
+    cluster.run("disk create b --size 1M --label plan=silver");
+    let _runner = Runner::start(&cluster, "two", "");
+    for name in ["gold", "silver"] {
+        await_text(&cluster, "two.log", &format!("{name}: a schedule has used"));
+    }
+    cluster.shell("mv -T away backups");
+    await_text(&cluster, "two.log", "backed b up");
+}
