@@ -808,7 +808,7 @@ Each bug that isn't fixed is among the [known issues](../../docs/known-issues.md
 | [4000](4000-old-survivor-writes-back.md) | a writer of 0.3.0 that runs on through a restore replaces restored blocks | fixed |
 | [4001](4001-reboot-hides-a-survivors-fork.md) | a reboot just after a restore's confirmation hides the fork beside a node that ran on | fixed |
 | [4080](4080-resent-write-lands-on-a-later-one.md) | after its node's restart, a device's open write lands on top of a later one | **partly fixed** |
-| [4081](4081-failed-write-lands-after-a-snapshot.md) | a write that has failed takes effect after a snapshot has shown it lost | **partly fixed** |
+| [4081](4081-failed-write-lands-after-a-snapshot.md) | a write that has failed takes effect after a snapshot has shown it lost | fixed |
 | [4100](4100-new-secret-is-not-synced.md) | a power cut just after `change-secret` can lose the new secret | fixed |
 | [4101](4101-watch-names-the-wrong-step.md) | after a power cut, `recovery watch` advises a command that isn't enough | **open** |
 | [4120](4120-repeat-accepts-another-disks-clone.md) | a repeated CSI or Cinder clone accepts another disk's data | fixed |
@@ -819,7 +819,7 @@ Each bug that isn't fixed is among the [known issues](../../docs/known-issues.md
 | [4125](4125-template-freed-under-a-reader.md) | Proxmox frees a template that another host is reading | **open** |
 | [4126](4126-a-twin-stops-other-devices.md) | one volume's twin keeps Cinder from bringing other devices back | fixed |
 | [4140](4140-busy-device-fails-as-it-grows.md) | a busy device's requests fail as it grows | fixed |
-| [4160](4160-probation-puts-a-well-host-out.md) | a host that is well again is kept down until it goes out, and two more failures then stop five hosts | **open** |
+| [4160](4160-probation-puts-a-well-host-out.md) | a host that is well again is kept down until it goes out, and two more failures then stop five hosts | fixed |
 | [4180](4180-repair-crawls-when-every-host-is-starved.md) | repair crawls when every host is short of CPU | **open** |
 | [4200](4200-torn-frame-revives-an-old-lap.md) | after a power cut, a block reads as an old version of itself, or as another disk's | fixed |
 | [4201](4201-sector-misplaced-within-a-lap.md) | a sector that a drive misplaces within one lap of a keeper's file can pass for a record's | **open** |
@@ -831,6 +831,33 @@ Each bug that isn't fixed is among the [known issues](../../docs/known-issues.md
 | [4207](4207-idle-log-device-dies-under-health-ok.md) | health stays `ok` for over 20 s after an idle node's log device dies or hangs | fixed |
 | [4208](4208-removed-drive-takes-a-copy.md) | `drive remove` can take a copy away with a drained drive | fixed |
 | [4209](4209-three-drives-destroy-one-last-write.md) | if three drives each destroy the same last write in a power cut, the disk goes on without it | **open** |
+| [4280](4280-tool-carries-on-over-a-salvage.md) | a tool's connection outlasts an `accept-loss` that lost its writes, and an import has a hole | fixed |
+| [4281](4281-saved-write-is-given-up-for-lack-of-room.md) | a write that a restore undid is given up with no fence, if there is no room to save it again | fixed |
+| [4282](4282-hiccups-keep-a-host-down.md) | a host on probation that hiccups now and then stays down, and goes out | fixed |
+| [4283](4283-disks-fail-while-the-voters-wait.md) | after a power cut, disks open, and then fail their writes while the voters wait | fixed |
+| [4320](4320-undelete-cannot-be-repeated.md) | an `undelete` that is cut short can't be repeated, and the disk is then deleted | fixed |
+| [4321](4321-late-command-reaches-the-trash.md) | a late `snapshot delete` strikes a disk in the trash, after its repeat was refused | fixed |
+| [4322](4322-trash-counts-an-outage.md) | an outage of the network counts towards the trash's time | fixed |
+| [4323](4323-made-up-name-changes-hands.md) | the trash hands a disk to a token with another prefix | fixed |
+| [4324](4324-clone-outlasts-a-rename.md) | a customer's clone reads what another writes after the disk has been renamed for it | fixed |
+| [4325](4325-follow-overflows.md) | a vm-host aborts any node with one number in its ticket | fixed |
+| [4326](4326-ticket-from-the-future.md) | a vm-host gets another host's disk after its migration has been cancelled | fixed |
+| [4327](4327-customer-takes-a-stopping-vms-path.md) | a customer takes another's socket path as that VM stops | fixed |
+| [4328](4328-refused-attach-closes-a-socket.md) | a refused attach closes another customer's snapshot socket | fixed |
+| [4329](4329-vm-host-gets-a-devices-export.md) | a vm-host is told a mapped device's export name | fixed |
+| [4365](4365-cinder-reimage-keeps-old-data.md) | reimaging a Cinder volume leaves its old data wherever the image has zeros | fixed |
+| [4366](4366-runners-both-drop-a-disk.md) | with `--share`, a disk that changes its VM on one host is never backed up again | fixed |
+| [4367](4367-bare-mount-point-is-adopted.md) | a schedule with no disks, or a new disk's first backup, makes a bare mount point pass for the store | fixed |
+| [4368](4368-cinder-volumes-are-one-vm.md) | a schedule takes all of Cinder's attached volumes for one VM | fixed |
+| [4369](4369-vms-disks-are-taken-apart.md) | a Proxmox VM's TPM state is outside its run, and so are disks with another `vm` label | fixed |
+| [4370](4370-run-of-fewer-disks-stands-in.md) | a week's first run takes the place of runs that have more disks | fixed |
+| [4371](4371-retry-has-another-instant.md) | a backup that is retried after its VM has stopped doesn't match the rest of its run | fixed |
+| [4372](4372-customers-with-one-label-are-one-vm.md) | two customers who choose the same `vm` label or owner stop each other's runs | **open** |
+| [4373](4373-unknown-container-is-imported-as-raw.md) | a container that Kelpie doesn't know is imported as a raw disk | fixed |
+| [4374](4374-differencing-vhdx-is-not-named.md) | a differencing VHDX is refused without its cause | fixed |
+| [4375](4375-restored-disk-is-sent-in-the-clear.md) | a restored disk is backed up unencrypted, though its name's last backup is encrypted | fixed |
+| [4376](4376-store-brings-back-an-earlier-backup.md) | a backup store can bring back an earlier backup of the same name and key | **open** |
+| [4377](4377-racing-writes-take-one-name.md) | on an S3 store that ignores `If-None-Match` only in a race, two backups take one name | **open** |
 | [4400](4400-reads-fail-while-data-moves.md) | reads fail while data is moving to new hosts | fixed |
 | [4401](4401-slow-drive-fails-a-moved-disks-reads.md) | one slow drive fails the reads of a disk that has just moved | fixed |
 | [4402](4402-read-waits-for-a-hung-drive-beside-pieces.md) | a read waits 6 s for one hung drive, though well hosts have every block | fixed |
