@@ -25,6 +25,7 @@ Drivers commonly format when `blkid` finds nothing, which is also its answer for
 
 A formatting that is cut short then leaves data, and would never be repeated. So a mark goes into the last block first, the file system is made one block short, and the mark is erased before the first mount. A label couldn't do that, since a mapper sets none.
 If the volume grows between such a cut and its repeat, the mark isn't found. The mount may then fail, and the empty volume must be made anew.
+That mark was [bug 4360](bugs/4360-csi-formats-for-a-files-contents.md), and 0.4.1 has a note on the host instead.
 
 ## A dead host
 

@@ -1,13 +1,14 @@
 //! The CSI driver. `docs/kubernetes.md` is the manual, and `journal/csi-driver.md` has the reasons.
 //!
-//! A volume is a disk, and a host has it as a mapped device. The driver remembers nothing: each call looks at the
-//! cluster and the host, so any may be cut short and repeated. One host at a time is the reservation's doing.
+//! A volume is a disk, and a host has it as a mapped device. Each call looks at the cluster and the host,
+//! so any may be cut short and repeated. One host at a time is the reservation's doing.
 //!
 //! `server` takes the calls of `spec`. `controller` and `snapshots` answer those about the cluster, and `node` those
-//! about a host, with `filesystem` and `mounts`. `volume` ties a volume's id to its disk.
+//! about a host, with `filesystem`, `formatting` and `mounts`. `volume` ties a volume's id to its disk.
 
 mod controller;
 mod filesystem;
+mod formatting;
 mod mounts;
 mod node;
 mod server;

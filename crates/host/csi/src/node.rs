@@ -12,6 +12,7 @@ use tonic::Status;
 
 use crate::Result;
 use crate::filesystem::{self, Contents};
+use crate::formatting::Note;
 use crate::mounts::{self, Mounted};
 use crate::spec::*;
 use crate::status::{failed, from_client, required};
@@ -19,6 +20,8 @@ use crate::volume::{self, Access, VolumeId, access, ticket};
 
 pub struct Node {
     pub client: Client,
+    /// Where the notes of formattings are kept.
+    pub directory: PathBuf,
 }
 
 struct Device {
@@ -89,13 +92,17 @@ impl Node {
             (Some(Mounted::Files(number)), Access::Files { .. }) if number == device.number => true,
             _ => return Err(occupied()),
         };
-        let Access::Files { mount_flags } = access else { return Ok(Empty {}) };
+        let Access::Files { mount_flags } = access else {
+            return self.give_up_formatting(&id).await.map(|()| Empty {});
+        };
         let needs_format = !is_mounted && self.needs_format(&id, &device).await?;
+        let note = self.note(&id);
         let flags = mount_flags.to_vec();
         on_host("stage the file system", move || {
             if needs_format {
-                filesystem::format(&device.path)?;
+                note.format(&device.path)?;
             }
+            note.remove()?;
             if !is_mounted {
                 filesystem::mount(&device.path, &staging, &flags)?;
             }
@@ -106,16 +113,38 @@ impl Node {
         .map(|()| Empty {})
     }
 
+    fn note(&self, id: &VolumeId) -> Note {
+        Note::new(&self.directory, id.disk)
+    }
+
+    /// Before anybody else may write to the disk.
+    async fn give_up_formatting(&self, id: &VolumeId) -> Result {
+        let note = self.note(id);
+        on_host("remove the note of a formatting", move || note.remove()).await
+    }
+
     /// This host has the disk by now, so nobody else can write it after the look.
     async fn needs_format(&self, id: &VolumeId, device: &Device) -> Result<bool> {
-        let path = device.path.clone();
-        match on_host("read the device", move || filesystem::inspect(&path)).await? {
-            Contents::Data => Ok(false),
-            Contents::HalfFormatted => Ok(true),
-            Contents::NoneInSight => match id.get(&self.client).await? {
-                disk if disk.allocated > 0 => Err(Status::failed_precondition(
-                    "the disk has data but no file system, so it isn't formatted; use it as a block volume, or repair it",
-                )),
+        let (note, path) = (self.note(id), device.path.clone());
+        let look = move || Ok((note.is_unfinished(&path)?, filesystem::inspect(&path)?));
+        let has_data = || {
+            Status::failed_precondition(
+                "the disk has data but no ext4, so it isn't formatted. Repair it, or use it as a block volume. If it has \
+                 never been mounted, its formatting may have been cut short elsewhere: delete the volume, and make it again",
+            )
+        };
+        match on_host("read the device", look).await? {
+            (true, _) => Ok(true),
+            (_, Contents::Ext4 { was_mounted: true }) => Ok(false),
+            (_, Contents::Ext4 { was_mounted: false }) => {
+                let path = device.path.clone();
+                on_host("erase a formatting's mark", move || filesystem::erase_old_mark(&path))
+                    .await
+                    .map(|()| false)
+            }
+            (_, Contents::Other) => Err(has_data()),
+            (_, Contents::NoneInSight) => match id.get(&self.client).await? {
+                disk if disk.allocated > 0 => Err(has_data()),
                 disk if disk.is_allocated_current => Ok(true),
                 _ => Err(Status::unavailable("the cluster can't yet say whether the disk has data")),
             },
@@ -127,6 +156,12 @@ impl Node {
         let staging = absolute("the staging path", &request.path)?;
         let id = id.ok_or_else(nothing_there)?;
         on_host("unmount the file system", move || mounts::unmount(&staging)).await?;
+        let note = self.note(&id);
+        // Its failure must not keep the volume here.
+        if let Err(status) = on_host("finish the formatting", move || note.finish()).await {
+            tracing::warn!(volume = %id, "{}", status.message());
+        }
+        self.give_up_formatting(&id).await?;
         // The device of a disk that has been deleted since is still there, under the name.
         let disk = id.find(&self.client).await?;
         let command = DeviceCommand::Unmap { node: self.name().await?, owner: Some(id.owner()) };
@@ -153,7 +188,11 @@ impl Node {
                 "a block volume can't be read-only, since a mount can't make it so",
             ));
         }
-        let device = self.map(&VolumeId::existing(&request.volume_id)?, None).await?;
+        let id = VolumeId::existing(&request.volume_id)?;
+        let device = self.map(&id, None).await?;
+        if is_block {
+            self.give_up_formatting(&id).await?;
+        }
         let wanted = if is_block { Mounted::Block(device.number) } else { Mounted::Files(device.number) };
         // Or the pod would write to the host's own drive.
         if !is_block && mounted_at(&staging).await? != Some(wanted) {

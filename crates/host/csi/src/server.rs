@@ -72,8 +72,9 @@ impl Plugin {
         Self { half: Half::Controller(Controller { client, prefix, trash_seconds }), busy: Mutex::default() }
     }
 
-    pub fn node(client: Client) -> Self {
-        Self { half: Half::Node(Node { client }), busy: Mutex::default() }
+    /// `directory` is this host's own, and outlasts the driver.
+    pub fn node(client: Client, directory: std::path::PathBuf) -> Self {
+        Self { half: Half::Node(Node { client, directory }), busy: Mutex::default() }
     }
 
     async fn answer(&self, call: Call) -> Answer {
@@ -102,7 +103,8 @@ impl Plugin {
                 fixed(call, all).await
             }
             "Probe" => {
-                let (Half::Controller(Controller { client, .. }) | Half::Node(Node { client })) = &self.half;
+                let (Half::Controller(Controller { client, .. }) | Half::Node(Node { client, .. })) =
+                    &self.half;
                 let about =
                     client.about().await.inspect_err(|cause| warn!(%cause, "the node doesn't answer"));
                 fixed(call, ProbeResponse { ready: Some(about.is_ok_and(|about| about.joined)) }).await

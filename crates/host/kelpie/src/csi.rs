@@ -45,7 +45,7 @@ impl Command {
         let (client, stop) = (target.client().await?, stop_request()?);
         let (plugin, at) = match self {
             Self::Controller { at, prefix, trash } => (Plugin::controller(client, prefix, trash), at),
-            Self::Node(at) => (Plugin::node(client), at),
+            Self::Node(at) => (Plugin::node(client, at.endpoint.with_file_name("")), at),
         };
         logging::start(LogFormat::Text)?;
         let listener = listen(&at.endpoint).on("listen at", &at.endpoint)?;

@@ -55,12 +55,20 @@ fn a_pod_keeps_its_files_and_only_a_disk_with_no_data_is_formatted() {
     node.assert_fails("NodePublishVolume", &give(&staged, "/k/pod", false), FAILED_PRECONDITION);
     host.run(r#"printf '#!/bin/sh\n/usr/bin/mkfs.ext4 "$@"; dd if=/dev/zero of=/dev/kelpie/k8s-files bs=4k seek=1 count=64 conv=fsync; touch /run/cut; kill -9 $PPID\n' >/run/first/mkfs.ext4; chmod +x /run/first/*"#);
     host.await_true(&format!("{}; test -e /run/cut", node.line("NodeStageVolume", &staged)));
-    host.run("rm /run/first/*; wait $(cat /run/node.pid); start_plugin node");
+    host.run("rm /run/first/*; wait $(cat /run/node.pid); start_plugin node; mkdir /run/kept; cp /run/formatting-* /run/kept 2>&1; true");
+    // Bug 4361: it grows before the repeat.
+    controller.ask::<Empty>("ControllerExpandVolume", &growth(&id, 17 * MIB));
     node.tell("NodeStageVolume", &staged);
     node.tell("NodePublishVolume", &give(&staged, "/k/pod", false));
     node.tell("NodePublishVolume", &give(&staged, "/k/reader", true));
     node.assert_fails("NodePublishVolume", &give(&staged, "/k/reader", false), ALREADY_EXISTS);
     host.run("echo first >/k/pod/file && sync && ! touch /k/reader/file");
+    // Bug 4360. A note that has come back counts for nothing once the volume has been mounted.
+    host.run("! ls /run/formatting-* 2>&1 && umount /k/pod /k/reader /k/stage && cp /run/kept/* /run");
+    node.ask::<Empty>("NodeStageVolume", &staged);
+    node.ask::<Empty>("NodePublishVolume", &give(&staged, "/k/pod", false));
+    node.ask::<Empty>("NodePublishVolume", &give(&staged, "/k/reader", true));
+    assert_eq!(host.run("cat /k/pod/file"), "first");
     let taken = controller.snapshot(&id, "snapshot");
 
     host.run("end KILL n0; start_node 0; echo second >>/k/pod/file && sync");
@@ -83,6 +91,37 @@ fn a_pod_keeps_its_files_and_only_a_disk_with_no_data_is_formatted() {
     assert_eq!(host.run("cat /k/other/file"), "first");
     assert!(total(&restored, "/k/other") > 32 * MIB);
     node.ask::<Empty>("NodeUnstageVolume", &at(&restored, "/k/other"));
+
+    // Bug 4360. A file can put any bytes into the last block, such as the mark that 0.4.0 formatted by.
+    let mark = "Kelpie\\047s CSI driver is formatting this disk, which has never been mounted.";
+    let overwrite = |block: usize, text: &str| {
+        let write =
+            format!("printf '{text}' | dd of=/dev/kelpie/k8s-restored bs=4k seek={block} conv=sync,fsync");
+        host.kelpie("disk map k8s-restored");
+        host.run(&write);
+        host.kelpie("disk unmap k8s-restored");
+    };
+    overwrite(48 * MIB / 4096 - 1, mark);
+    node.ask::<Empty>("NodeStageVolume", &stage(&restored, "/k/other", false));
+    assert_eq!(host.run("cat /k/other/file"), "first");
+    node.ask::<Empty>("NodeUnstageVolume", &at(&restored, "/k/other"));
+    // Nor does that, or a note of another reservation's, have it formatted once its superblock is damaged.
+    overwrite(0, "damage");
+    host.run(&format!("cp /run/kept/* /run/formatting-{}", restored.split_once(':').unwrap().1));
+    node.assert_fails("NodeStageVolume", &stage(&restored, "/k/other", false), FAILED_PRECONDITION);
+    node.ask::<Empty>("NodeUnstageVolume", &at(&restored, "/k/other"));
+
+    // A host finishes its formatting before it gives the volume up.
+    let cut = controller.create(&volume("cut", 16 * MIB, None));
+    host.run(r#"printf '#!/bin/sh\necho half | dd of=/dev/kelpie/k8s-cut bs=4k seek=1 conv=fsync; exit 1\n' >/run/first/mkfs.ext4; chmod +x /run/first/*"#);
+    host.await_true(&format!(
+        "{}; head -c 8192 /dev/kelpie/k8s-cut | grep -q half",
+        node.line("NodeStageVolume", &stage(&cut, "/k/other", false))
+    ));
+    host.run("rm /run/first/*");
+    node.ask::<Empty>("NodeUnstageVolume", &at(&cut, "/k/other"));
+    node.ask::<Empty>("NodeStageVolume", &stage(&cut, "/k/other", false));
+    node.ask::<Empty>("NodeUnstageVolume", &at(&cut, "/k/other"));
 
     node.tell("NodeUnpublishVolume", &at(&id, "/k/reader"));
     node.assert_fails("NodeUnstageVolume", &at(&id, "/k/stage"), FAILED_PRECONDITION);
