@@ -107,13 +107,13 @@ None of these was run to a result.
 
 None of these was run.
 
-- CSI's mark of an unfinished formatting is the same on every disk. A volume that is then used as a block volume, and later mounted again, is formatted if its last block is unchanged. So is one whose own data ends with that block.
 - CSI takes a disk that is renamed out of its token's prefix for deleted, since the token can't see it.
-- Proxmox's `path` gives `/dev/kelpie/NAME` whenever that exists. If an operator renames a mapped disk and a VM's volume gets its name, the VM may be given that device. A dead device that HA has left would give it errors.
-- Proxmox's `free_image` repeats a delete by name after a lost answer. Only Proxmox's lock keeps a new volume from having that name by then.
-- A view of a container's snapshot can be written, and one that a killed job has left is used again. `create_base` deletes none of the volume's views, which then go by a name that it no longer has.
+- Proxmox's `create_base` deletes none of the volume's views, which then go by a name that it no longer has.
 - A device service that is killed while a device grows leaves it with timeouts, until the service is back. Requests could then fail if the node died too.
-- A restored disk has a new id, so a backup of it with no key isn't refused, though its name's last backup is encrypted.
+
+## From an outside test of the operator's tools
+
+- `verify`, `restore` and `create` decompress a record, an index or a manifest, and list an index's packs, before they authenticate it, and with no bound. By reading, a hostile store can exhaust the command's memory. A real index of a 64 TiB disk can be gigabytes, so a bound must come from the disk's size.
 
 ## From a second reading of 0.4.0's last changes
 

@@ -213,6 +213,24 @@ impl Client {
         self.with_ticket(disk, |ticket| self.execute(disk, command.clone(), ticket)).await
     }
 
+    /// The same, but a disk that has the name and another id than `id` counts as none. So a repeat can't strike the next
+    /// disk of that name.
+    pub async fn change_if(
+        &self,
+        disk: &str,
+        id: Option<u64>,
+        command: DiskCommand,
+    ) -> Result<(), ClientError> {
+        let command = &command;
+        let send = |ticket: Ticket| async move {
+            if ticket.disk.zip(id).is_some_and(|(found, meant)| found != meant) {
+                return Err(Refusal::NoSuchDisk.into());
+            }
+            self.execute(disk, command.clone(), ticket).await
+        };
+        self.with_ticket(disk, send).await
+    }
+
     /// Sets the limits that `change` makes of the disk's present ones, and gives them. Those are read after the ticket
     /// is taken, so whoever changes them in between supersedes this attempt.
     pub async fn change_limits(

@@ -13,6 +13,13 @@ use crate::error::{Error, Result};
 use crate::output::{Output, bytes_bar, table};
 use crate::units::Size;
 
+#[derive(clap::Args)]
+pub struct Meant {
+    /// Take any other disk of that name than the one with this id for absent, so that a repeat is safe
+    #[arg(long, value_name = "ID")]
+    pub disk_id: Option<u64>,
+}
+
 #[derive(clap::Subcommand)]
 pub enum Command {
     /// Make an empty disk; it takes space only where it is written
@@ -29,7 +36,12 @@ pub enum Command {
     List(list::List),
     /// Give a disk another name, even while it is in use; its snapshots go with it
     #[command(visible_alias = "mv")]
-    Rename { name: String, new: String },
+    Rename {
+        name: String,
+        new: String,
+        #[command(flatten)]
+        meant: Meant,
+    },
     /// Show, set or remove a disk's labels
     Label(list::Label),
     /// Show one disk in detail
@@ -66,6 +78,8 @@ pub enum Command {
         /// Then hang up on its NBD clients, so that they learn the size; QEMU needs a reconnect-delay for this
         #[arg(long)]
         reconnect: bool,
+        #[command(flatten)]
+        meant: Meant,
     },
     /// Delete a disk; clones of its snapshots are unharmed
     #[command(visible_alias = "rm")]
@@ -83,6 +97,8 @@ pub enum Command {
         /// Free its name, but keep it for this long, such as 7d, so that `disk undelete` can bring it back
         #[arg(long, value_name = "TIME", value_parser = trash::term, conflicts_with = "force")]
         trash: Option<u32>,
+        #[command(flatten)]
+        meant: Meant,
     },
     /// Bring a disk back from the trash
     Undelete(trash::Undelete),
@@ -149,8 +165,8 @@ impl Command {
                 output.done(format!("Created {name}, {size}."))
             }
             Self::List(list) => list.run(client, output).await,
-            Self::Rename { name, new } => {
-                client.change(&name, DiskCommand::Rename { to: new.clone() }).await?;
+            Self::Rename { name, new, meant } => {
+                client.change_if(&name, meant.disk_id, DiskCommand::Rename { to: new.clone() }).await?;
                 output.done(format!("Renamed {name} to {new}."))
             }
             Self::Label(label) => label.run(client, output).await,
@@ -170,23 +186,27 @@ impl Command {
             Self::Detach(detach) => detach.run(client, output).await,
             Self::Map(map) => map.run(client, output).await,
             Self::Unmap(device) => device.unmap(client, output).await,
-            Self::Resize { name, size, reconnect } => {
+            Self::Resize { name, size, reconnect, meant } => {
                 check_size(size.0)?;
-                client.change(&name, DiskCommand::Resize { size: size.0 }).await?;
+                client.change_if(&name, meant.disk_id, DiskCommand::Resize { size: size.0 }).await?;
                 if reconnect {
-                    client.change(&name, DiskCommand::Reconnect).await.map_err(|error| {
-                        Error::Unfinished(format!("{name} has grown, but its clients may not know: {error}"))
-                    })?;
+                    client.change_if(&name, meant.disk_id, DiskCommand::Reconnect).await.map_err(
+                        |error| {
+                            Error::Unfinished(format!(
+                                "{name} has grown, but its clients may not know: {error}"
+                            ))
+                        },
+                    )?;
                 }
                 output.done(format!("{name} is now {size}."))
             }
-            Self::Delete { name, with_snapshots, keep_snapshots, trash: Some(seconds), .. } => {
+            Self::Delete { name, with_snapshots, keep_snapshots, trash: Some(seconds), meant, .. } => {
                 let snapshots = match (with_snapshots, keep_snapshots) {
                     (true, _) => TrashedSnapshots::Delete,
                     (_, true) => TrashedSnapshots::Keep,
                     _ => TrashedSnapshots::Refuse,
                 };
-                client.change(&name, DiskCommand::Trash { seconds, snapshots }).await?;
+                client.change_if(&name, meant.disk_id, DiskCommand::Trash { seconds, snapshots }).await?;
                 output
                     .done(format!("Moved {name} to the trash. `kelpie disk undelete {name}` brings it back."))
             }
@@ -196,19 +216,19 @@ impl Command {
                 client.change(&name, DiskCommand::Protect { on }).await?;
                 output.done(format!("{name} is {}protected.", if on { "" } else { "not " }))
             }
-            Self::Delete { name, keep_snapshots: true, .. } => {
-                client.change(&name, DiskCommand::DeleteKeepingSnapshots).await?;
+            Self::Delete { name, keep_snapshots: true, meant, .. } => {
+                client.change_if(&name, meant.disk_id, DiskCommand::DeleteKeepingSnapshots).await?;
                 output.done(format!(
                     "Deleted {name}. `kelpie disk list --label kelpie/deleted` shows where any snapshots are kept."
                 ))
             }
-            Self::Delete { name, with_snapshots, force, .. } => {
+            Self::Delete { name, with_snapshots, force, meant, .. } => {
                 let delete = if force {
                     DiskCommand::ForceDelete { with_snapshots }
                 } else {
                     DiskCommand::Delete { with_snapshots }
                 };
-                client.change(&name, delete).await?;
+                client.change_if(&name, meant.disk_id, delete).await?;
                 output.done(format!("Deleted {name}."))
             }
             Self::Clone { from, new, size, labels } => {

@@ -8,6 +8,7 @@ use kelpie_node_api::{
     ChangedRange, DiskCommand, FoundSnapshot, Labels, Refusal, SnapshotFilter, SnapshotInfo, check_name,
 };
 
+use super::disk::Meant;
 use super::list::{NewLabels, describe_labels};
 use crate::error::{Error, Result};
 use crate::output::{Output, headed};
@@ -42,9 +43,14 @@ impl SnapshotName {
         Ok((self.disk.clone(), self.snapshot.clone()))
     }
 
-    async fn change(&self, client: &Client, command: impl FnOnce(String) -> DiskCommand) -> Result {
+    async fn change(
+        &self,
+        client: &Client,
+        meant: Meant,
+        command: impl FnOnce(String) -> DiskCommand,
+    ) -> Result {
         let (disk, snapshot) = self.checked()?;
-        Ok(client.change(&disk, command(snapshot)).await?)
+        Ok(client.change_if(&disk, meant.disk_id, command(snapshot)).await?)
     }
 }
 
@@ -86,11 +92,15 @@ pub enum Command {
     Delete {
         #[arg(value_name = "NAME@SNAP")]
         name: SnapshotName,
+        #[command(flatten)]
+        meant: Meant,
     },
     /// Discard all that was written since a snapshot; the disk must have no client
     Rollback {
         #[arg(value_name = "NAME@SNAP")]
         name: SnapshotName,
+        #[command(flatten)]
+        meant: Meant,
     },
 }
 
@@ -120,12 +130,12 @@ impl Command {
                 let diff = client.diff(&new.disk, Some(&old.snapshot), &new.snapshot).await?;
                 output.show(&diff.changes, |changes| list_changes(changes))
             }
-            Self::Delete { name } => {
-                name.change(client, |snapshot| DiskCommand::DeleteSnapshot { snapshot }).await?;
+            Self::Delete { name, meant } => {
+                name.change(client, meant, |snapshot| DiskCommand::DeleteSnapshot { snapshot }).await?;
                 output.done(format!("Deleted {name}."))
             }
-            Self::Rollback { name } => {
-                name.change(client, |snapshot| DiskCommand::Rollback { snapshot }).await?;
+            Self::Rollback { name, meant } => {
+                name.change(client, meant, |snapshot| DiskCommand::Rollback { snapshot }).await?;
                 output.done(format!("Rolled back to {name}."))
             }
         }

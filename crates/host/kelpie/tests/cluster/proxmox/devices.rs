@@ -50,10 +50,24 @@ fn a_volume_is_mounted_beside_its_snapshot_and_leaves_its_host_only_when_it_is_u
             text
         );
         machine.run("umount /snapshot");
+        // Bug 4363.
+        machine.run(&format!("! dd if=/dev/zero of={view} bs=4k count=1 conv=fsync 2>&1"));
         machine.kelpie(&format!("snapshot delete {name}@vzdump"));
     }
     call(&home, "deactivate_volume", json!([DISK, "vzdump"]));
     assert_eq!(machine.run("ls /dev/kelpie"), name);
+
+    // Bug 4362. The link outlasts a rename, and the next volume of that name isn't given it.
+    machine.kelpie(&format!("disk rename {name} kept"));
+    let refusal = reply(&home, "unmap_volume", json!([DISK]));
+    machine.kelpie(&format!("disk create {name} --size 8M"));
+    assert!(call(&home, "path", json!([DISK])).starts_with("nbd+unix:"), "it was given another disk");
+    // Nor if it is reserved as a device, as a reboot leaves it.
+    machine.kelpie(&format!("disk attach {name} --node n0 --owner device:proxmox-100"));
+    assert_eq!(reply(&home, "qemu_blockdev_options", json!([DISK]))["value"][0]["driver"], "nbd");
+    assert!(refusal["error"].as_str().unwrap().contains("with its new name"), "{refusal}");
+    machine.kelpie(&format!("disk detach {name} --node n0 && kelpie disk delete {name}"));
+    machine.kelpie(&format!("disk rename kept {name}"));
 
     let refusal = reply(&away, "free_image", json!([DISK]));
     assert!(refusal["error"].as_str().unwrap().contains("is in use"), "{refusal}");

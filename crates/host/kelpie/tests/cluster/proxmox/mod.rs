@@ -203,6 +203,38 @@ fn a_repeat_finishes_what_was_killed_and_a_lost_answer_makes_nothing_twice() {
     });
 }
 
+/// Bug 4364.
+#[test]
+fn a_repeat_after_a_lost_answer_spares_the_next_volume_of_that_name() {
+    let site = Site::start(3);
+    let (host, flag) = (site.host(0), |name| site.cluster.flag(0, name));
+    let create = format!(
+        "{KELPIE} --api {} --secret-file {} disk create pve-{DISK} --size 2M >/dev/null 2>&1",
+        flag("api"),
+        flag("secret-file")
+    );
+    for (method, arguments) in [("free_image", json!([DISK])), ("rename_volume", json!([DISK, 101]))] {
+        // The new volume can be made only after the step that frees the name, which is the last to lose its answer.
+        let mut is_spared = false;
+        for step in 1.. {
+            host.allocate(100);
+            let output = host.with("fault_at", step).with("meanwhile", &*create).launch(method, &arguments);
+            assert!(
+                output.stdout.windows(7).any(|it| it == b"\"value\""),
+                "{method}, step {step}: {output:?}"
+            );
+            for disk in site.cluster.run("disk list").as_array().unwrap() {
+                is_spared |= disk["name"] == format!("pve-{DISK}") && disk["size"] == 2 * MIB;
+                site.cluster.run(&format!("disk delete {}", disk["name"].as_str().unwrap()));
+            }
+            if is_spared || output.stderr.is_empty() {
+                break;
+            }
+        }
+        assert!(is_spared, "{method} struck the next volume");
+    }
+}
+
 #[test]
 fn a_disk_leaves_a_running_vm_only_for_its_migration_or_for_ha() {
     let site = Site::start(3);

@@ -194,14 +194,14 @@ sub free_image ($class, $storeid, $scfg, $volname, @) {
     $volume->vacate;
     contents($class, $scfg, $volname, undef)->release if ($class->parse_volname($volname))[5];
     $volume->delete_views;
-    kelpie($scfg)->run(['disk', 'delete', $volume->name, '--with-snapshots', @trash], expect => [qw(no_such_disk in_trash)]);
+    $volume->change(['disk', 'delete', $volume->name, '--with-snapshots', @trash], expect => [qw(no_such_disk in_trash)]);
     return;
 }
 
 # An attempt whose answer was lost leaves the same disk under the new name.
-my sub rename_disk ($scfg, $old, $new) {
+my sub rename_disk ($old, $new) {
     my $id = ($old->details // die $old->name . " doesn't exist\n")->{id};
-    return if kelpie($scfg)->run(['disk', 'rename', $old->name, $new->name], expect => [qw(no_such_disk name_taken)]);
+    return if $old->change(['disk', 'rename', $old->name, $new->name], expect => [qw(no_such_disk name_taken)]);
     my $found = $new->details;
     return if $found && $found->{id} eq $id;
     my ($name, $why) = ($old->name, $found ? $new->name . ' exists' : 'it has gone');
@@ -214,7 +214,7 @@ sub rename_volume ($class, $scfg, $storeid, $volname, $vmid, $new_volname = unde
     my $volume = access($class, $scfg, $volname);
     $volume->vacate;
     $volume->delete_views;
-    rename_disk($scfg, $volume, access($class, $scfg, $new_volname));
+    rename_disk($volume, access($class, $scfg, $new_volname));
     return "$storeid:$new_volname";
 }
 
@@ -229,7 +229,7 @@ sub create_base ($class, $storeid, $scfg, $volname, @) {
     # The guest may have run since an earlier attempt took one.
     $class->volume_snapshot_delete($scfg, $storeid, $volname, $TEMPLATE);
     $class->volume_snapshot($scfg, $storeid, $volname, $TEMPLATE);
-    rename_disk($scfg, $volume, $base);
+    rename_disk($volume, $base);
     return $base_volname;
 }
 
@@ -246,7 +246,7 @@ sub volume_resize ($class, $scfg, $storeid, $volname, $size, $running = 0, $snap
     my (undef, undef, $vmid, undef, undef, $is_base) = $class->parse_volname($volname);
     die "a snapshot or a template's volume can't grow; grow its clones\n" if $snapshot || $is_base;
     my $volume = access($class, $scfg, $volname);
-    kelpie($scfg)->run(['disk', 'resize', $volume->name, checked_size($size), $running ? '--reconnect' : ()]);
+    $volume->change(['disk', 'resize', $volume->name, checked_size($size), $running ? '--reconnect' : ()]);
     PVE::Storage::Custom::Kelpie::Platform::make_qemu_reconnect($vmid, $volume->socket_path) if $running;
     return;
 }
@@ -261,7 +261,7 @@ sub volume_snapshot_delete ($class, $scfg, $storeid, $volname, $snapshot, @) {
     my $old = access($class, $scfg, $volname, $snapshot);
     $old->delete_views;
     $old->release;
-    kelpie($scfg)->run(['snapshot', 'delete', $old->name], expect => ['no_such_snapshot']);
+    $old->change(['snapshot', 'delete', $old->name], expect => ['no_such_snapshot']);
     return;
 }
 
@@ -272,8 +272,9 @@ sub volume_rollback_is_possible ($class, $scfg, $storeid, $volname, $snapshot, @
 }
 
 sub volume_snapshot_rollback ($class, $scfg, $storeid, $volname, $snapshot, @) {
-    access($class, $scfg, $volname)->vacate;
-    kelpie($scfg)->run(['snapshot', 'rollback', access($class, $scfg, $volname, $snapshot)->name]);
+    my $volume = access($class, $scfg, $volname);
+    $volume->vacate;
+    $volume->change(['snapshot', 'rollback', access($class, $scfg, $volname, $snapshot)->name]);
     return;
 }
 
@@ -315,7 +316,9 @@ sub map_volume ($class, $storeid, $scfg, $volname, $snapshot = undef, @) {
 }
 
 sub unmap_volume ($class, $storeid, $scfg, $volname, $snapshot = undef, @) {
-    contents($class, $scfg, $volname, $snapshot)->close_device;
+    my $volume = contents($class, $scfg, $volname, $snapshot);
+    $volume->close_device;
+    $volume->check_has_no_device;
     return 1;
 }
 

@@ -18,6 +18,10 @@ my $DEVICE_DIR = '/dev/kelpie';
 my $START_TIMEOUT = 180;
 # Proxmox gives up a failed migration's disks as soon as it has signalled that QEMU.
 my $RELEASE_TRIES = 5;
+# No disk has this id.
+my $NO_DISK = 0;
+# From <linux/fs.h>.
+my $BLKROSET = 0x125d;
 
 # `volume` has the `disk`, its guest's `vmid`, and perhaps a `snapshot`.
 sub new ($class, $scfg, %volume) {
@@ -36,15 +40,25 @@ sub socket_path ($self) {
     return "$dir/proxmox-$self->{vmid}-" . _digest($self->name) . '.sock';
 }
 
-# Undef unless the volume itself is mapped here.
+# Undef unless the volume itself is mapped here. A link keeps its name when its disk is renamed or taken away, so only
+# the reservation and a repeat of `map`, which goes by the disk's id, show whose it is.
 sub device_path ($self) {
-    my $path = "$DEVICE_DIR/$self->{disk}";
-    return !defined $self->{snapshot} && -b $path ? $path : undef;
+    return if !$self->_has_link || ($self->_mapped_at($self->details) // '') ne $self->_node;
+    my $mapped = $self->{kelpie}->run(['disk', 'map', $self->{disk}, "--owner=$self->{owner}"], expect => ['device']);
+    return $mapped && $self->_link;
 }
 
-# Undef if there is no such disk.
+# Undef if there is no such disk. The first look decides which disk is meant, and a later one of its name counts as none.
 sub details ($self, %options) {
-    return scalar $self->{kelpie}->run(['disk', 'show', $self->{disk}], expect => ['no_such_disk'], %options);
+    my $found = $self->{kelpie}->run(['disk', 'show', $self->{disk}], expect => ['no_such_disk'], %options);
+    $self->{id} //= $found ? $found->{id} : $NO_DISK;
+    return $found && $found->{id} eq $self->{id} ? $found : undef;
+}
+
+# Runs a command that must reach the disk that is meant, or none, however often it is repeated.
+sub change ($self, $words, %options) {
+    $self->details if !defined $self->{id};
+    return $self->{kelpie}->run([@$words, _only_disk($self->{id})], %options);
 }
 
 # Undef if the disk has no such snapshot.
@@ -76,13 +90,20 @@ sub open_device ($self) {
     }
     my @words = ('disk', 'map', $disk, "--owner=$self->{owner}", $self->_outage);
     $self->{kelpie}->run(\@words, timeout => $START_TIMEOUT);
+    _make_read_only("$DEVICE_DIR/$disk") if defined $self->{snapshot};
     return "$DEVICE_DIR/$disk";
 }
 
 sub close_device ($self) {
     return $self->_delete_views($self->_view_prefix) if defined $self->{snapshot};
-    $self->_unmap($self->{disk}) if $self->device_path || $self->_mapped_at($self->details);
+    $self->_unmap($self->{disk}) if $self->_has_link || $self->_mapped_at($self->details);
     return;
+}
+
+# After `close_device`, which leaves a disk that has been renamed since it was mapped.
+sub check_has_no_device ($self) {
+    return if !$self->_has_link;
+    die $self->_link . " is a disk that has been renamed; run `kelpie disk unmap` with its new name\n";
 }
 
 # Ends this host's part, and no other's.
@@ -110,6 +131,14 @@ sub vacate ($self) {
 # For a snapshot that is about to be deleted, or all of a volume's.
 sub delete_views ($self) {
     return $self->_delete_views($self->_view_prefix(every_host => 1));
+}
+
+sub _link ($self) {
+    return "$DEVICE_DIR/$self->{disk}";
+}
+
+sub _has_link ($self) {
+    return !defined $self->{snapshot} && -b $self->_link;
 }
 
 # This host's node, which needn't have Proxmox's name for the host.
@@ -180,8 +209,9 @@ sub _view_prefix ($self, %options) {
 sub _make_view ($self) {
     my ($disk, $snapshot) = ($self->details, $self->snapshot_details);
     die "$self->{disk} has no snapshot $self->{snapshot}\n" if !$disk || !$snapshot;
-    # One that a killed backup has left must not pass for a later snapshot of the same name.
-    my $view = $self->_view_prefix . _digest("$disk->{id} $snapshot->{content_id}");
+    # One that a killed backup has left must not pass for a later snapshot of the same name. Nor is one of release
+    # 0.4.0's used, since those could be written.
+    my $view = $self->_view_prefix . _digest("$disk->{id} $snapshot->{content_id} read-only");
     $self->{kelpie}->run(['disk', 'clone', $self->name, $view], expect => ['name_taken']);
     return $view;
 }
@@ -191,9 +221,22 @@ sub _delete_views ($self, $prefix) {
         my ($view, @nodes) = map { PVE::Storage::Custom::Kelpie::Command::checked_name($_) } $found->{name},
             @{ $found->{reserved_at} };
         $self->_unmap($view, "--node=$_") for @nodes;
-        $self->{kelpie}->run(['disk', 'delete', $view], expect => ['no_such_disk']);
+        $self->{kelpie}->run(['disk', 'delete', $view, _only_disk($found->{id})], expect => ['no_such_disk']);
     }
     return;
+}
+
+# Before anybody is given its path, since the next job may find the same view. Proxmox mounts it with `ro,noload`.
+sub _make_read_only ($path) {
+    open my $device, '<', $path or die "can't open $path: $!\n";
+    my $is_read_only = pack 'i', 1;
+    ioctl $device, $BLKROSET, $is_read_only or die "can't make $path read-only: $!\n";
+    close $device or die "can't close $path: $!\n";
+    return;
+}
+
+sub _only_disk ($id) {
+    return '--disk-id=' . PVE::Storage::Custom::Kelpie::Command::checked_name($id);
 }
 
 sub _digest ($text) {
