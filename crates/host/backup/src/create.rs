@@ -386,6 +386,10 @@ impl<'a> Creation<'a> {
                 }
                 plan => plan?,
             };
+            if !self.bears_out(inspection.record(id), base, disk) {
+                pass_over(&"the store has passed it off as a copy of another snapshot");
+                continue;
+            }
             let mut flaws = inspection.measure(&plan).await?;
             if !self.trusts_store && flaws.keys().all(|&(owner, _)| owner == id) {
                 flaws = Box::pin(inspection.read_all(&plan, self.checking)).await?;
@@ -413,6 +417,19 @@ impl<'a> Creation<'a> {
             }
         }
         Ok(None)
+    }
+
+    /// A base is chosen by a reading of its record that nothing has authenticated, and by entries that aren't signed.
+    fn bears_out(
+        &self,
+        authentic: &Increment,
+        (earlier, chosen): &(Earlier, Increment),
+        disk: &impl Snapshots,
+    ) -> bool {
+        let is_of_disk = authentic.source.as_ref().is_some_and(|it| it.disk_id == disk.identity());
+        authentic.is_copy_of(&earlier.snapshot)
+            && authentic.depth == chosen.depth
+            && (is_of_disk || self.repository.key.is_none())
     }
 
     /// Whether an increment and all its ancestors are of interrupted runs, so that even a full backup may resume them.

@@ -6,7 +6,7 @@ use futures::{StreamExt, TryStreamExt, stream};
 
 use crate::chain::{Links, Plan};
 use crate::error::Result;
-use crate::format::{BLOCK, DATA, File, Id, Lengths, count_blocks};
+use crate::format::{BLOCK, DATA, File, Id, Increment, Lengths, count_blocks};
 use crate::{Key, PACKS_AT_ONCE, Progress, Repository, SMALL_FILES_AT_ONCE};
 
 /// What is wrong with each of some packs, in words that name its file.
@@ -47,6 +47,11 @@ impl<'a> Inspection<'a> {
     pub async fn authentic_plan(&mut self, id: Id) -> Result<Plan> {
         let plan = self.plan(id).await?;
         self.repository.authenticate_chain(id, &self.links).map(|()| plan)
+    }
+
+    /// As it was read for a plan that has been made.
+    pub fn record(&self, id: Id) -> &Increment {
+        &self.links[&id].0
     }
 
     pub async fn plan(&mut self, id: Id) -> Result<Plan> {

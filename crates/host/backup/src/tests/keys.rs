@@ -9,6 +9,7 @@ use object_store::memory::InMemory;
 use super::disk::{MemoryDisk, Truth, restore};
 use super::store::{Faults, all_files, bytes_used, connect};
 use super::{all_but, key, named, prune};
+use crate::disks::Snapshots;
 use crate::error::Error;
 use crate::format::{Backup, File, Id, Increment, Index, Pack};
 use crate::{Key, Repository};
@@ -111,6 +112,45 @@ async fn no_backup_is_built_on_a_forged_index() {
     open(&files, None).write(File::Index(second), Index::default()).await.unwrap();
     disk.back_up(&owner, "third", false).await.unwrap();
     assert_eq!(restore_by_name(&owner, "third").await.unwrap(), disk.state.borrow().image);
+}
+
+/// Bug 4378.
+#[tokio::test(start_paused = true)]
+async fn no_backup_is_built_on_a_record_that_was_forged_for_one_reading() {
+    let (files, truth) = (Arc::<InMemory>::default(), Truth::default());
+    let (disk, owner) = (MemoryDisk::new(&truth), open(&files, Some(key(1))));
+    let [first, second] = make_chain(&disk, &owner).await.map(File::Increment);
+    let (one, two): (Increment, Increment) =
+        (owner.read(first.clone()).await.unwrap(), owner.read(second.clone()).await.unwrap());
+    owner.write(first.clone(), Increment { source: two.source.clone(), ..one.clone() }).await.unwrap();
+    owner.write(second.clone(), Increment { source: one.source.clone(), ..two }).await.unwrap();
+    // It writes this file between its two readings.
+    let seen = File::Seen(disk.identity());
+    owner.delete(&seen).await.unwrap();
+    let put_back = async {
+        while files.head(&seen.to_string().into()).await.is_err() {
+            tokio::time::sleep(std::time::Duration::from_millis(1)).await;
+        }
+        files.put(&first.to_string().into(), first.seal(&one).into()).await.unwrap();
+    };
+    futures::join!(disk.back_up(&owner, "third", false), put_back).0.unwrap();
+    assert_eq!(restore_by_name(&owner, "third").await.unwrap(), disk.state.borrow().image);
+}
+
+/// Bug 4378. Two clusters may have snapshots with one name and one `content_id`.
+#[tokio::test(start_paused = true)]
+async fn no_backup_is_built_on_another_disks_of_the_same_key() {
+    let (files, truth) = (Arc::default(), Truth::default());
+    let ([disk, other], owner) = ([(); 2].map(|()| MemoryDisk::new(&truth)), open(&files, Some(key(1))));
+    other.back_up(&owner, "others", false).await.unwrap();
+    let (twin, image) =
+        (other.state.borrow().snapshots[0].0.clone(), vec![7; other.state.borrow().image.len()]);
+    {
+        let state = &mut *disk.state.borrow_mut();
+        (state.id, state.image, state.snapshots) = (1, image.clone(), vec![(twin, image.clone())]);
+    }
+    disk.back_up(&owner, "own", false).await.unwrap();
+    assert_eq!(restore_by_name(&owner, "own").await.unwrap(), image);
 }
 
 #[tokio::test(start_paused = true)]
