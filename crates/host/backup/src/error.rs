@@ -34,6 +34,10 @@ pub enum Error {
         if given.is_some() { "use this one" } else { "do without encryption" }
     )]
     ChainHasOtherKey { needed: String, given: Option<String> },
+    #[error("the cluster can't yet say whether it has all that was restored: {0}")]
+    Unchecked(String),
+    #[error("{name} can't be restored: {file} is missing. `kelpie backup prune` with no names puts it back")]
+    Mislaid { name: String, file: String },
     #[error("{file} is missing")]
     Missing { file: String },
     #[error("{file} is damaged: {why}")]

@@ -2,14 +2,43 @@
 
 use std::collections::BTreeMap;
 
-use futures::{StreamExt, TryStreamExt, stream};
+use futures::{StreamExt, TryFutureExt, TryStreamExt, stream};
 
 use crate::chain::Links;
-use crate::error::Result;
-use crate::format::{BLOCK, Backup, File, Id, Runs, count_blocks};
-use crate::{PACKS_AT_ONCE, Progress, Repository};
+use crate::error::{Error, Result};
+use crate::format::{BLOCK, Backup, DiskKey, File, Id, Runs, count_blocks, spare_name};
+use crate::{PACKS_AT_ONCE, Progress, Repository, SMALL_FILES_AT_ONCE};
 
 impl Repository {
+    /// An error for each backup that has succeeded, and has lost its manifest. With `disk`, only of those that were made
+    /// under that name. `listed` are known to have theirs.
+    pub async fn find_mislaid(&self, disk: Option<&str>, listed: &[Backup]) -> Result<Vec<Error>> {
+        let mut ids = match disk {
+            Some(disk) => self
+                .list(&DiskKey::Name(disk.into()).to_string())
+                .await?
+                .keys()
+                .filter_map(File::id)
+                .collect(),
+            None => self.recorded().await?,
+        };
+        listed.iter().for_each(|it| _ = ids.remove(&it.id()));
+        let look = async |id| {
+            let Some(backup) = self.outcome(id).await? else { return Ok(None) };
+            let name = backup.name();
+            // In this order, since a prune writes a tombstone before it deletes a manifest.
+            let is_mislaid = !self.is_named(id, name).await?
+                && !self.is_named(id, &spare_name(name, id)).await?
+                && self.is_unpruned(id).await?;
+            let file = self.url_of(&File::Manifest(name.into()));
+            Ok(is_mislaid.then(|| Error::Mislaid { name: name.into(), file }))
+        };
+        // A manifest that is damaged is in the listing's own report.
+        let tolerate = async |error| self.blame_file(error).await.map(|_| None);
+        let looks = stream::iter(ids).map(|id| look(id).or_else(tolerate)).buffered(SMALL_FILES_AT_ONCE);
+        looks.try_filter_map(async |found| Ok(found)).try_collect().await
+    }
+
     /// What is wrong with each of `backups`, in words that name the files. A pack that they share is read once.
     /// Those that have been pruned meanwhile are left out.
     pub async fn verify<'a>(

@@ -272,6 +272,9 @@ async fn verify(repository: &Repository, names: &[String], disk: Option<&str>, o
     }
 
     let mut listing = if names.is_empty() { listing_of(repository, disk).await? } else { Listing::default() };
+    if names.is_empty() {
+        listing.damage.extend(Box::pin(repository.find_mislaid(disk, &listing.backups)).await?);
+    }
     for name in names {
         listing.backups.push(repository.backup(name).await?);
     }

@@ -59,3 +59,22 @@ fn any_file_that_is_changed_missing_or_swapped_is_named_and_no_disk_is_left() {
     assert!(files.iter().all(|file| !file.exists()));
     assert_restores(&cluster, &url, "third", &image);
 }
+
+/// Bug 4380.
+#[test]
+fn verify_names_a_backup_whose_manifest_is_missing_and_a_prune_puts_that_back() {
+    let cluster = Cluster::start(3);
+    let url = repository(&cluster);
+    cluster.fill("vm", BLOCK);
+    for name in ["pruned", "kept", "mislaid"] {
+        cluster.run(&format!("backup create vm --to {url} --as {name}"));
+    }
+    cluster.run(&format!("backup prune pruned --from {url}"));
+    cluster.shell("rm backups/backups/mislaid");
+    for options in ["", "--disk vm"] {
+        let verdict = cluster.try_run(&format!("backup verify --from {url} {options}"));
+        assert!(!verdict.exits(1).says("backups/mislaid is missing").stderr.contains("backups/pruned"));
+    }
+    cluster.run(&format!("backup prune --from {url}"));
+    assert_eq!(cluster.names(&format!("backup verify --from {url}")), ["kept", "mislaid"]);
+}
