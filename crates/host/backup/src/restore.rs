@@ -1,7 +1,8 @@
 //! Writing a backup into a draft disk.
 //!
 //! Packs are written in a fixed order, and now and then a snapshot of the draft records how many are done. So an
-//! interrupted restore resumes from any host, and a loss in the cluster can't take the writes and leave the record.
+//! interrupted restore resumes from any host. A loss in the cluster can take blocks and leave the record, so the draft
+//! is checked before it is resumed, and before it gets its name.
 //!
 //! A command can arrive late, and take its snapshot of another run's draft. So a record counts only with its *seal*: a
 //! second snapshot that names the first's contents, and is asked for once those are known to be right.
@@ -14,12 +15,14 @@ use std::time::{Duration, Instant};
 
 use futures::{StreamExt, stream};
 use kelpie_client::Client;
-use kelpie_node_api::{DiskCommand, OutagePolicy, Refusal, ReservationCommand, SnapshotInfo};
+use kelpie_node_api::{
+    CheckOptions, CheckReport, DiskCommand, OutagePolicy, Refusal, ReservationCommand, SnapshotInfo,
+};
 use tokio::sync::mpsc;
 
 use crate::chain::{Links, Plan};
 use crate::disks::{Disk, Snapshots, Transfer, writes};
-use crate::error::Result;
+use crate::error::{Error, Result};
 use crate::format::{BLOCK, Manifest, Runs, count_blocks};
 use crate::{PACKS_AT_ONCE, Progress, Repository, digest};
 
@@ -32,6 +35,14 @@ const PROBE: &str = "packs-probe";
 /// A draft that is found changed is put back. If that happens this often, somebody keeps writing it.
 const ATTEMPTS_MAX: usize = 3;
 const OWNER: &str = "kelpie backup restore";
+
+/// How one attempt at a draft has ended.
+enum Attempt {
+    Published,
+    /// It isn't as its record says.
+    Changed,
+    LostBlocks,
+}
 
 /// A backup whose chain has been read.
 pub struct Restoration<'a> {
@@ -75,23 +86,29 @@ impl<'a> Restoration<'a> {
             };
             let record = self.newest_record(&draft).await?;
             let fill = async |transfer: &Transfer| {
+                if record.is_some() && has_lost_blocks(&draft).await? {
+                    return Ok(Attempt::LostBlocks);
+                }
                 let is_ready = draft.details().await?.outage == self.outage()
                     && self.is_unchanged(&draft, record.as_ref().map(|(_, snapshot)| snapshot)).await?;
-                if is_ready {
-                    self.fill(&draft, transfer, record.as_ref().map(|&(done, _)| done), progress).await?;
-                    transfer.confirm().await?;
-                    draft.change(DiskCommand::Rename { to: name.into() }).await?;
+                if !is_ready {
+                    return Ok(Attempt::Changed);
                 }
-                Ok(is_ready)
+                self.fill(&draft, transfer, record.as_ref().map(|&(done, _)| done), progress).await?;
+                if has_lost_blocks(&draft).await? {
+                    return Ok(Attempt::LostBlocks);
+                }
+                transfer.confirm().await?;
+                draft.change(DiskCommand::Rename { to: name.into() }).await.map(|()| Attempt::Published)
             };
-            if Box::pin(draft.with_open(None, fill)).await? {
-                return Ok(draft.id);
-            }
-            if let Some((_, snapshot)) = record {
-                draft.change(DiskCommand::Rollback { snapshot: snapshot.name }).await?;
-                self.set_outage(&draft).await?;
-            } else {
-                draft.change(DiskCommand::Delete { with_snapshots: true }).await?;
+            let attempt = Box::pin(draft.with_open(None, fill)).await?;
+            match (attempt, record) {
+                (Attempt::Published, _) => return Ok(draft.id),
+                (Attempt::Changed, Some((_, snapshot))) => {
+                    draft.change(DiskCommand::Rollback { snapshot: snapshot.name }).await?;
+                    self.set_outage(&draft).await?;
+                }
+                _ => draft.change(DiskCommand::Delete { with_snapshots: true }).await?,
             }
         }
         Err(Refusal::Superseded.into())
@@ -123,7 +140,8 @@ impl<'a> Restoration<'a> {
         let Some(record) = disk.snapshots().await?.into_iter().find(|it| it.name == last) else {
             return Ok(None);
         };
-        Ok(self.is_unchanged(&disk, Some(&record)).await?.then_some(disk.id))
+        let is_whole = !has_lost_blocks(&disk).await? && self.is_unchanged(&disk, Some(&record)).await?;
+        Ok(is_whole.then_some(disk.id))
     }
 
     async fn find_or_create(&self, name: &str) -> Result<Disk<'_>> {
@@ -272,6 +290,19 @@ impl<'a> Restoration<'a> {
             self.client.reserve(&draft.name, ReservationCommand::Detach { node, force: false }).await?;
         }
         Ok(())
+    }
+}
+
+/// It fails if the cluster can't tell.
+async fn has_lost_blocks(disk: &Disk<'_>) -> Result<bool> {
+    let options = CheckOptions { quick: true, ..CheckOptions::PLAIN };
+    let report = Box::pin(disk.client.check_disk(&disk.name, options)).await?;
+    // That went by its name.
+    disk.ticket().await?;
+    match report {
+        CheckReport { lost: 1.., .. } => Ok(true),
+        CheckReport { unchecked: 1.., findings, .. } => Err(Error::Unchecked(findings.join("; "))),
+        _ => Ok(false),
     }
 }
 

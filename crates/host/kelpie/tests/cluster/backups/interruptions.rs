@@ -89,6 +89,37 @@ fn a_resumed_restore_undoes_what_was_written_to_its_draft() {
     }
 }
 
+/// Bug 4379.
+#[test]
+fn a_restore_begins_again_if_its_draft_has_lost_blocks() {
+    let mut cluster = Cluster::start(7);
+    let (url, image) = (repository(&cluster), cluster.fill("vm", 2 * PACK + BLOCK));
+    let made = cluster.run(&format!("backup create vm --to {url} --as b"));
+    run_when_unused(&cluster, "vm", "disk delete vm --with-snapshots");
+    let (pack, restore) = (
+        format!("backups/data/{}/00000002", made["increment"]),
+        format!("backup restore b copy --from {url}"),
+    );
+    cluster.shell(&format!("mv {pack} aside; ln -s 00000002 {pack}"));
+    cluster.try_run(&restore).exits(3);
+    cluster.shell(&format!("mv aside {pack}"));
+
+    let draft = cluster.names("disk list").remove(0);
+    cluster.await_five_keepers(&draft);
+    cluster.await_checkpoints();
+    cluster.await_three_copies_and_no_more();
+    // The first slot shares its partition with a part of the map.
+    let of_map = cluster.holders(&draft, 0);
+    let mut of_data = (1..4).map(|slot| cluster.holders(&draft, slot * OBJECT));
+    let lost = of_data.find(|nodes| nodes.iter().any(|node| !of_map.contains(node))).unwrap();
+    cluster.destroy(&lost);
+    let names = Vec::from_iter(lost.iter().map(|node| format!("n{node}"))).join(" ");
+    let accept = || cluster.try_run(&format!("cluster accept-loss --yes {names}")).code;
+    until("the loss to be accepted", accept, |it| *it == Some(0));
+    until("the restore", || cluster.try_run(&restore), |it| it.code == Some(0));
+    cluster.assert_holds(cluster.other_than(&[]), "copy", &image);
+}
+
 #[test]
 fn a_restore_that_is_cut_off_at_any_step_shows_no_unfinished_disk_and_its_repeat_finishes() {
     let cluster = Cluster::start(3);
