@@ -4,7 +4,7 @@ Status: fixed.
 
 ## How it showed
 
-An outside test of backups, by a model, reserved a disk and TPM state as the plugin does. No run had both (E2). It also read that two disks with one owner and different `vm` labels were taken apart, though the manual says that either is enough.
+An outside test of backups, by a model, reserved a disk and TPM state as the plugin does. No run had both (E2). It also read that two disks with one owner and different `vm` labels were taken apart, though the manual says that either is enough. An outside test of the operator's tools then showed that.
 
 ## Cause
 

@@ -198,6 +198,19 @@ fn an_archive_may_have_any_desktops_own_files() {
     rig.refuses("cp raw vm/notes.db; tar -cf image vm", "tar", "notes.db");
 }
 
+/// Bug 4381.
+#[test]
+fn a_guests_bytes_never_have_its_disk_in_an_archive_passed_over_for_another_file() {
+    let rig = Rig::with_small_image();
+    for first in [r"printf '\0\5\26\7'", "printf '<a>%70000s'"] {
+        rig.refuses(
+            &format!("{first} >root; truncate -s 1M root; tar -cf image root raw"),
+            "tar",
+            "several disks",
+        );
+    }
+}
+
 /// Bug 2055.
 #[test]
 fn a_vhdx_needs_all_of_its_last_sector() {
@@ -293,10 +306,8 @@ fn a_raw_image_must_be_as_long_as_its_partition_table_says() {
         fs::write(rig.path("whole"), whole).unwrap();
         rig.refuses("head -c -512 whole | gzip >image", "gz", "partition table");
         rig.refuses("head -c -512 whole >image", "auto", "partition table");
-        assert!(
-            rig.shell(1, "kelpie disk import <(cat image) a --format raw --size 1048064")
-                .contains("partition table")
-        );
+        // Bug 4382.
+        rig.shell(0, "kelpie disk import <(cat image) a --format raw --size 1048064; kelpie disk export a - | cmp - image; kelpie disk delete a");
         rig.shell(0, "kelpie disk import image a --format raw; kelpie disk export a - | cmp - image");
         rig.shell(0, "kelpie disk delete a; cp whole image");
         rig.imports_as("auto", "whole");
@@ -309,10 +320,8 @@ fn a_raw_image_must_be_as_long_as_its_superblock_says() {
     let rig = Rig::with_small_image();
     let check = || {
         rig.refuses("head -c -512 whole >image", "auto", "superblock says 1048576");
-        assert!(
-            rig.shell(1, "kelpie disk import <(cat image) a --format raw --size 1048064")
-                .contains("superblock")
-        );
+        // Bug 4382.
+        rig.shell(0, "kelpie disk import <(cat image) a --format raw --size 1048064; kelpie disk export a - | cmp - image; kelpie disk delete a");
         rig.shell(0, "kelpie disk import image a --format raw; kelpie disk export a - | cmp - image");
         rig.shell(0, "kelpie disk delete a; cp whole image");
         rig.imports_as("auto", "whole");

@@ -42,7 +42,7 @@ pub fn only_disk_in(head: &[u8], mut stream: impl Read, outer: &str) -> Result<(
         let path = String::from_utf8_lossy(&entry.path_bytes()).into_owned();
         let name = comparable(sparse.name.as_ref().unwrap_or(&path));
         let head = read_up_to(&mut entry, HEAD_SIZE)?;
-        if name.ends_with(".mf") && !head.starts_with(APPLE_DOUBLE_SIGNATURE) {
+        if name.ends_with(".mf") && !is_apple_double(&name, &head) {
             manifest = kelpie_client::decode_text(&head)
                 .map_err(|cause| ImageError::Manifest(format!("can't be read: {cause}")))?;
         } else if sparse.size.is_some() || may_be_disk(&name, &head) {
@@ -71,11 +71,17 @@ fn comparable(path: &str) -> String {
     path.rsplit('/').next().unwrap_or(path).to_lowercase()
 }
 
+/// The signature alone may be a guest's.
+fn is_apple_double(name: &str, head: &[u8]) -> bool {
+    name.starts_with("._") && head.starts_with(APPLE_DOUBLE_SIGNATURE)
+}
+
 fn may_be_disk(name: &str, head: &[u8]) -> bool {
-    let is_note = head.is_empty() || Format::of(head) == Format::Text;
+    // A guest can make its disk begin with text, but can't make it short.
+    let is_note = head.is_empty() || (head.len() < HEAD_SIZE && Format::of(head) == Format::Text);
     let is_extra = OVA_EXTRAS.iter().any(|it| name.ends_with(it))
         || DESKTOP_FILES.contains(&name)
-        || head.starts_with(APPLE_DOUBLE_SIGNATURE);
+        || is_apple_double(name, head);
     !is_extra && (!is_note || DISK_SUFFIXES.iter().any(|it| name.ends_with(it)))
 }
 

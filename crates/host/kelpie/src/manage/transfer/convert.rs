@@ -79,7 +79,7 @@ pub enum ImageError {
     )]
     WrongFooter { outer: String },
     #[error(
-        "it has {length} bytes, and its {by} says {stated}, so its end is missing. If it is meant to be so, import it from a plain file with `--format raw`"
+        "it has {length} bytes, and its {by} says {stated}, so its end is missing. If it is meant to be so, import its raw bytes with `--format raw`, and from a pipe with `--size` too"
     )]
     ShorterThanStated { length: u64, by: &'static str, stated: u64 },
     #[error("it is packed more than {LAYERS_MAX} times over")]

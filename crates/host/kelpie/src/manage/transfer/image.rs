@@ -140,7 +140,10 @@ impl Stream {
             let footer = footer_size(&self.content, &self.tail, offset + chunk.len() as u64)?;
             let is_torn = || ImageError::WrongFooter { outer: self.content.outer().into() };
             chunk.truncate(chunk.len().checked_sub(footer as usize).ok_or_else(is_torn)?);
-            check_length(&self.head, offset + chunk.len() as u64)?;
+            // A whole disk may state more than its size, as the first of a stripe does.
+            if self.content != Content::Certain || self.size.is_none() {
+                check_length(&self.head, offset + chunk.len() as u64)?;
+            }
         }
         let end = offset + chunk.len() as u64;
         if is_last || self.size.is_some_and(|size| end > size) {
