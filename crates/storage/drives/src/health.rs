@@ -183,8 +183,9 @@ impl Drives {
             }
             let is_awaited = probes.is_under_way.get() || !batch_time.is_zero();
             let oldest = volume.folder.oldest_operation();
-            // A batch that reads a bad sector again and again ends operations too.
-            let is_in_vain = batch_time >= BATCH_MAX && progress.has_failed_within(batch_time);
+            // A batch that tries a bad sector again and again ends reads too, and gets nowhere.
+            let is_in_vain = progress.has_failed_within(batch_time)
+                && (batch_time >= BATCH_MAX || !progress.has_changed(last_look));
             let is_moving = progress.is_moving(last_look, oldest) && !is_in_vain;
             // A batch may be late for want of CPU, with nothing on the drive at all.
             let is_at_the_drive = oldest >= HELD_MIN;

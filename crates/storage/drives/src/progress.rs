@@ -32,7 +32,12 @@ impl Progress {
     /// Whether what has ended since then explains that the oldest operation has taken so long.
     pub fn is_moving(&self, since: Instant, oldest: Duration) -> bool {
         let is_queued = self.last_end.get() >= Some(since) && oldest <= PASSES_MAX * self.slowest.get().0;
-        is_queued || (self.last_change.get() >= Some(since) && oldest < OVERTAKEN_MAX)
+        is_queued || (self.has_changed(since) && oldest < OVERTAKEN_MAX)
+    }
+
+    /// Whether it has ended anything but reads.
+    pub fn has_changed(&self, since: Instant) -> bool {
+        self.last_change.get() >= Some(since)
     }
 
     pub fn has_failed_within(&self, time: Duration) -> bool {

@@ -119,11 +119,37 @@ async fn read_hard(cluster: &Cluster, guest: &Guest, depth: u64) {
     };
     let writer = async {
         loop {
-            guest.write(SLOTS * SLOT + anywhere(), block(2)).await.unwrap();
+            // Readers can starve it, which is another matter than whether the drive is blamed.
+            let _ = guest.write(SLOTS * SLOT + anywhere(), block(2)).await;
             cluster.sleep(Duration::from_millis(20)).await;
         }
     };
     race(async { drop(join_all((0..depth).map(reader)).await) }, writer).await
+}
+
+/// Bugs 4205 and 4206.
+#[test]
+fn drives_that_are_busy_with_reads_are_not_taken_for_hung() {
+    for drives in 0..=2 {
+        with_a_full_disk(drives, async |cluster, guest| {
+            for machine in cluster.nodes().map(|node| cluster.machine(node)) {
+                let paths = cluster.layout.drive_paths();
+                let mounted = paths.iter().map(|path| machine.mounted(path).unwrap());
+                mounted
+                    .chain((drives == 0).then(|| machine.drive()))
+                    .for_each(|it| it.set_operation_rate(100));
+            }
+            let watch = async {
+                for _ in 0..120 {
+                    cluster.sleep(Duration::from_millis(500)).await;
+                    let problems = status(cluster).await.problems;
+                    let is_blame = |it: &String| it.contains("stalled") || it.contains("overdue");
+                    assert!(!problems.iter().any(is_blame), "{drives} drives: {problems:?}");
+                }
+            };
+            race(watch, read_hard(cluster, guest, 200 * drives.max(1) as u64)).await;
+        });
+    }
 }
 
 #[test]
