@@ -248,6 +248,14 @@ impl Agenda {
     /// The next epoch. It seats the incarnations in which voters were `met`, so that it won't need everybody too.
     pub fn propose(&mut self, ledger: &Ledger, now: Instant, met: &[(NodeId, Incarnation)]) -> NextEpoch {
         self.expire(now);
+        // A voter that is back on its own folder mustn't be replaced, by its own vote, with one that asked in its absence.
+        let is_met = |member: &Member| met.iter().any(|&(voter, _)| voter == member.id);
+        self.petitions.retain(|_, petition| match &petition.wish {
+            Wish::Announce(entry) => {
+                !ledger.named(&entry.name).is_some_and(|it| it.id != entry.id && is_met(it))
+            }
+            Wish::Advance | Wish::Order { .. } => true,
+        });
         let (mut draft, accusations) = (Draft::new(ledger), self.accusations(ledger));
         let mut is_due = self.grant_wishes(&mut draft, ledger, now);
         is_due |= self.mark_down(&mut draft, ledger, &accusations, now);

@@ -343,6 +343,24 @@ fn a_third_device_is_not_replaced_and_no_takeover_goes_on_without_it() {
     });
 }
 
+/// Bug 4210.
+#[test]
+fn a_voter_that_is_back_on_its_own_device_is_not_replaced_by_the_empty_one_that_had_asked() {
+    Cluster::simulate(0, Layout { repair_after: secs(600), drives: 1, ..Layout::of(5) }, async |cluster| {
+        (0..3).for_each(|index| cluster.machine(index).kill());
+        let own = cluster.machine(2).drive().copy();
+        replace_device(&cluster, 2);
+        cluster.sleep(secs(20)).await;
+        cluster.machine(2).kill();
+        cluster.machine(2).drive().restore(&own);
+        cluster.start(2);
+        cluster.sleep(secs(20)).await;
+        assert_eq!(cluster.member(2).exit_reason(), None);
+        (0..2).for_each(|index| cluster.start(index));
+        cluster.until_healthy(RECOVERY).await;
+    });
+}
+
 #[test]
 fn with_three_hosts_the_status_says_that_writes_wait() {
     Cluster::simulate(0, Layout { drives: 1, ..Layout::of(3) }, async |cluster| {
