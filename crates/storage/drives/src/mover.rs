@@ -34,6 +34,8 @@ const SPLIT_MAX: usize = 65_536;
 pub struct Mover {
     /// Objects whose latest writes are on one drive and the rest on another. This node can't serve all of them.
     split: RefCell<BTreeSet<ObjectId>>,
+    /// Objects that grew faster than they were copied. Their changes go to the new copy, so that the old one stands still.
+    outrun: RefCell<BTreeSet<ObjectId>>,
     /// The drives that the present pass has yet to go through, the next one last, and where it is in each.
     pass: RefCell<Vec<(Rc<Volume>, ObjectId)>>,
     is_pass_wanted: Cell<bool>,
@@ -72,6 +74,12 @@ impl Drives {
         } else {
             self.request_pass();
         }
+    }
+
+    /// The drive that is to take an object's changes in place of `best`, if they have outrun its move there.
+    pub(crate) fn diversion(&self, object: ObjectId, best: &Rc<Volume>) -> Option<Rc<Volume>> {
+        let target = self.mover.outrun.borrow().contains(&object).then(|| self.destination(object, best))?;
+        target.store.info(object).is_some_and(|copy| !copy.damaged).then_some(target)
     }
 
     pub(crate) fn holding(&self, object: ObjectId) -> Volumes {
@@ -141,7 +149,10 @@ impl Drives {
     /// Says whether the object is then on one drive alone, the right one. If it `must_stay`, its copies are united
     /// where the best one is.
     async fn settle(&self, object: ObjectId, must_stay: bool) -> bool {
-        let Some((current, best)) = self.best(object) else { return true };
+        let Some((current, best)) = self.best(object) else {
+            self.mover.outrun.borrow_mut().remove(&object);
+            return true;
+        };
         // A block that fails today may read tomorrow, but only where it is. Peers will have replaced it sooner.
         let stays = must_stay || best.damaged;
         let target = if stays { current.clone() } else { self.destination(object, &current) };
@@ -159,6 +170,13 @@ impl Drives {
             has_come_back |= source.store.info(object).is_none();
             is_blocked |= proof.is_some() && target.store.info(object).is_some_and(|copy| copy.damaged);
             is_settled &= drop_source(source, &target, object, proof);
+        }
+        let has_grown = current.store.info(object).is_some_and(|now| now.coverage != best.coverage);
+        if has_grown && !Rc::ptr_eq(&target, &current) && target.store.info(object).is_some() {
+            self.mover.outrun.borrow_mut().insert(object);
+            self.unite_if_split(object);
+        } else {
+            self.mover.outrun.borrow_mut().remove(&object);
         }
         if had_copy && !sources.is_empty() {
             self.filled.add(object);

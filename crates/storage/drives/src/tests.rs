@@ -9,6 +9,8 @@ use std::time::Duration;
 use kelpie_env::{FileError, Folder, Local, Mounts};
 use kelpie_node_api::{DriveAction, DriveCommand, DriveState, DriveStatus};
 use kelpie_sim_env::{Machine, Process, World};
+use kelpie_store::{Space, WriteError};
+use kelpie_types::{BLOCK_SIZE, Block, BlockData, BlockMask, Change, Content, Coverage, ObjectId, Position};
 
 use crate::{Config, Drives};
 
@@ -192,5 +194,60 @@ fn a_label_and_the_list_of_drives_outlast_rot_in_one_file_after_the_other() {
             rig.sleep(70).await;
         }
         assert_eq!(status(&*rig.start(&["/a"]).await, "/b").state, DriveState::Ok);
+    });
+}
+
+/// Bug 4208.
+#[test]
+fn a_drained_drive_takes_no_copy_while_it_is_being_removed() {
+    Rig::run(async |rig| {
+        let drives = rig.start(&["/a", "/b"]).await;
+        rig.command(&drives, "/a", DriveAction::Drain { on: true }).await.unwrap();
+        rig.machine.mounted("/b").unwrap().freeze();
+        rig.sleep(5).await;
+        rig.machine.drive().set_latency(Duration::from_millis(20)..=Duration::from_millis(20));
+        let (object, bytes) =
+            (ObjectId { birth: Position(1), ..ObjectId::default() }, vec![1; BLOCK_SIZE].into());
+        let change = Change::born_with(object, 0, [BlockData::new(object, 0, bytes)].into_iter());
+        let removal = rig.command(&drives, "/a", DriveAction::Remove { force: false });
+        let (removed, merged) = futures::join!(removal, drives.merge(vec![change], Space::Normal));
+        assert_eq!(removed, Ok(()));
+        assert_eq!(
+            merged,
+            Err(WriteError::Interrupted),
+            "a copy was answered for, and removed with its drive"
+        );
+    });
+}
+
+/// Bug 4211.
+#[test]
+fn a_drain_ends_although_an_object_is_overwritten_faster_than_it_can_be_copied() {
+    Rig::run(async |rig| {
+        let (drives, object) = (rig.start(&["/a", "/b"]).await, ObjectId::default());
+        let data =
+            |index, version: u64| BlockData::new(object, index, vec![version as u8; BLOCK_SIZE].into());
+        let write = async |version| {
+            let (position, floor) = (Position(version), Position::ZERO);
+            let block =
+                |index| Block { index, position, floor, content: Content::Data(data(index, version)) };
+            let (coverage, blocks) =
+                (Coverage::span(Position(version - 1), position), (0..256).map(block).collect());
+            drives.merge(vec![Change { object, coverage, blocks }], Space::Normal).await.unwrap();
+        };
+        write(1).await;
+        let path = if status(&drives, "/a").objects == 1 { "/a" } else { "/b" };
+        let (action, revision) = (DriveAction::Drain { on: true }, drives.describe().revision);
+        drives.execute(DriveCommand { path: path.into(), action, revision }).await.unwrap();
+        let (mut version, deadline) = (1, rig.world.elapsed() + Duration::from_secs(3));
+        while status(&drives, path).objects > 0 {
+            assert!(rig.world.elapsed() < deadline, "the drain never ends");
+            version += 1;
+            write(version).await;
+        }
+        let mut all = BlockMask::default();
+        all.insert(0..256);
+        let found = drives.read(object, Position(version), &all).await.unwrap();
+        assert!(found.into_iter().eq((0..256).map(|index| data(index, version))));
     });
 }

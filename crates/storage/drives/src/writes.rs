@@ -74,11 +74,13 @@ impl Drives {
         join_all(merges).await.into_iter().collect()
     }
 
-    /// A change that doesn't fit beside the rest of its object is a patch on another drive, as on a stand-in.
+    /// A change that doesn't fit beside the rest of its object is a patch on another drive, as on a stand-in. So is one
+    /// that would keep a move from ever catching up.
     fn place(&self, object: ObjectId, space: Space) -> Option<Rc<Volume>> {
         let has_room =
             |volume: &Rc<Volume>| volume.fullness.get() != Fullness::Full || space == Space::Reserve;
-        self.best(object).map(|(volume, _)| volume).filter(has_room).or_else(|| self.place_new(object))
+        let usual = self.best(object).map(|(best, _)| self.diversion(object, &best).unwrap_or(best));
+        usual.filter(has_room).or_else(|| self.place_new(object))
     }
 
     pub fn transfer(&self, object: ObjectId) -> Transfer<'_> {
