@@ -19,6 +19,8 @@ Two watches each had a rule of their own, and both took queues for hangs: bugs [
 
 Four is a guess at how often one sync goes through the queue, with a file system's journal. The rule has no speed in it, so it should hold for any drive.
 
+The first form of this rule let a batch that kept reading a bad sector pass for busy, for up to 3 s. `a_map_on_bad_sectors_costs_its_copy_and_not_its_drive` noticed that its drive was never left aside. So once an operation has failed during a batch, its reads count for nothing.
+
 | Only thought through | Why not |
 |---|---|
 | Any end is progress | A frozen file system still reads, and one lost sync would hold a batch for ever. |

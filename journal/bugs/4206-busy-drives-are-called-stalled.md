@@ -12,7 +12,7 @@ A read counted as progress only if it had begun before the wait did, and only a 
 
 ## Fix
 
-The mark is gone. [The rule](../busy-or-hung.md) compares the oldest operation's age with the times of those that end. A batch's age counts only if an operation has failed during it, as when it reads a bad sector again and again.
+The mark is gone. [The rule](../busy-or-hung.md) compares the oldest operation's age with the times of those that end. Reads don't count, and a batch's age does, only if an operation has failed during it, as when it reads a bad sector again and again.
 
 ## Cost
 

@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 
 use bytes::Bytes;
+use kelpie_sim_env::Machine;
 use kelpie_types::{LogId, Position, crc32c};
 use kelpie_wal::{Condition, ReadError};
 
@@ -112,19 +113,26 @@ fn a_table_with_a_stale_sector_gives_way_to_its_other_copy() {
     assert!(rig.reopen().entries.contains(&(key(8, 1), head)));
 }
 
-#[test]
-fn power_cuts_and_kills_leave_a_prefix_whatever_the_bodies_are() {
+fn leaves_a_prefix(crash: fn(&Machine)) {
     for seed in 0..4 {
         let (mut rig, _) = used_rig(seed);
         for _ in 0..40 {
             rig.put(key(1, 1), rig.below(100_000));
             rig.world.run_for(SECOND / 1_000_000 * rig.below(400) as u32);
-            if rig.below(4) > 0 {
-                rig.machine.power_cut();
-            }
+            crash(&rig.machine);
             rig.reopen_and_check();
         }
     }
+}
+
+#[test]
+fn a_power_cut_leaves_a_prefix_whatever_the_bodies_are() {
+    leaves_a_prefix(Machine::power_cut);
+}
+
+#[test]
+fn so_does_a_kill_that_cuts_a_write_short() {
+    leaves_a_prefix(Machine::kill);
 }
 
 // Known issue: bug 4201
