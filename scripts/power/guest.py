@@ -1,41 +1,28 @@
 """Guests that know what every block of their disks and snapshots may hold."""
 
-import hashlib
 import random
-import struct
 import threading
 import time
-import zlib
 
+from .blocks import BLOCK, content, frames_of, noise, twin, version_of
 from .cluster import Broken
 from .nbd import TRIM, WRITE, Client
 
-BLOCK = 4096
 BLOCKS_PER_READ = 256
 # The longer writes are staged.
 LENGTHS = [1] * 12 + [2, 4, 8, 8, 12, 16, 16, 24, 64]
 SNAPSHOTS_MAX = 3
 
 
-def content(disk, block, version):
-    """Every sector says whose it is, so a torn block can't pass. Version 0 is zeros."""
-    head = struct.pack(">IIQ", zlib.crc32(disk.encode()), block, version)
-    return (head + hashlib.shake_128(head).digest(48)) * 64 if version else bytes(BLOCK)
-
-
-def version_of(disk, block, data):
-    version = struct.unpack_from(">Q", data, 8)[0]
-    return version if data == content(disk, block, version) else f"garbage ({data[:24].hex()})"
-
-
 class Guest(threading.Thread):
     """Overwrites a disk at random. After every reconnection it reads all of that back, and one of its snapshots."""
 
-    def __init__(self, stack, cluster, disk, mebibytes, takes_snapshots=False):
+    def __init__(self, stack, cluster, disk, mebibytes, takes_snapshots=False, only_twins=False):
         super().__init__(daemon=True)
         cluster.must("disk", "create", disk, "--size", f"{mebibytes}M")
         self.cluster, self.disk, self.takes_snapshots = cluster, disk, takes_snapshots
         self.random = random.Random(random.random())
+        self.shapes = [twin] if only_twins else [noise, twin, twin, twin, frames_of(cluster.nodes[0].data)]
         # For the disk and each snapshot, the versions that each block may have.
         self.allowed = {disk: [{0} for _ in range((mebibytes << 20) // BLOCK)]}
         self.version, self.saved_writes, self.unwanted_snapshots, self.problems = 0, 0, [], []
@@ -81,7 +68,7 @@ class Guest(threading.Thread):
     def verify_blocks(self, client, name, first, count):
         data, allowed = client.read(first * BLOCK, count * BLOCK), self.allowed[name]
         for block, offset in enumerate(range(0, len(data), BLOCK), first):
-            found = version_of(self.disk, block, data[offset : offset + BLOCK])
+            found = version_of(self.disk, block, data[offset : offset + BLOCK], self.shapes)
             if found not in allowed[block]:
                 self.problems.append(f"block {block} of {name} is {found}, and should be one of {allowed[block]}")
             allowed[block] = {found}
@@ -96,8 +83,10 @@ class Guest(threading.Thread):
                 self.version += 1
                 version = 0 if self.random.random() < 0.02 else self.version
                 written.update(dict.fromkeys(blocks, version))
-                data = b"".join(content(self.disk, block, version) for block in blocks) if version else b""
-                requests.append((WRITE if version else TRIM, first * BLOCK, count * BLOCK, data))
+                # Half of the zeros are written out.
+                is_trim = version == 0 and self.version % 2 == 0
+                data = b"" if is_trim else b"".join(content(self.disk, block, version, self.shapes) for block in blocks)
+                requests.append((TRIM if is_trim else WRITE, first * BLOCK, count * BLOCK, data))
         for block, version in written.items():
             # A new set, since snapshots share the old one.
             allowed[block] = allowed[block] | {version}

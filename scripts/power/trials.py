@@ -8,9 +8,10 @@ import random
 import subprocess
 import time
 
+from .blocks import BLOCK, content
 from .cluster import Broken, Cluster, say
 from .drives import Drive, Ext4, until
-from .guest import BLOCK, Guest, content
+from .guest import Guest
 from .nbd import WRITE, Client
 
 # Each is an operation, a part of its file's name, and the most of them to wait for. With None, the power goes at once.
@@ -26,6 +27,7 @@ TRAPS_AT_START = {
     Ext4: [("any", "-", 40), ("any", "-", 150), ("any", "-", 25), ("overwrite", "-", 1)],
 }
 KEPT_SHARES = [0, 0, 0.1, 0.5, 0.5, 0.9, 0.97]
+WRITES_PER_LAPS = 3000
 
 
 def set_traps(nodes, operation, name, most):
@@ -34,7 +36,7 @@ def set_traps(nodes, operation, name, most):
             drive.tell("trap", operation, name, random.randint(1, most))
 
 
-def strike(cluster, victims, trap, seconds, may_kill):
+def strike(cluster, victims, trap, seconds, may_kill, kept_shares=KEPT_SHARES):
     """Each drive stops in the middle of such an operation. The power goes soon after the first has."""
     trapped = lambda: sum(any(drive.tell("held") == "1" for drive in node.drives) for node in victims)
     moment = "at no special moment"
@@ -47,7 +49,7 @@ def strike(cluster, victims, trap, seconds, may_kill):
         cluster.kill(victims)
         say(f"killed {len(victims)}, {moment}")
     else:
-        keep, grain = random.choice(KEPT_SHARES), random.choice([512, 512, BLOCK])
+        keep, grain = random.choice(kept_shares), random.choice([512, 512, BLOCK])
         cluster.cut(victims, keep, grain)
         say(f"cut {len(victims)}, {moment}, keeping {keep} in pieces of {grain}")
 
@@ -177,10 +179,25 @@ def after_staging(stack, folder, options):
     return cluster.summary()
 
 
+def over_old_laps(stack, folder, options):
+    """Tears keepers' frames where an earlier lap has left sectors that pass their checksums."""
+    cluster = Cluster(stack, folder, options, hosts=3, engine="uring")
+    cluster.found()
+    guest = Guest(stack, cluster, "vm", 1, only_twins=True)
+    cluster.await_condition("the keepers to go round their files", lambda: guest.saved_writes > WRITES_PER_LAPS)
+    while cluster.cuts < options.cuts:
+        await_progress(cluster, [guest])
+        strike(cluster, cluster.nodes, ("write", "wal-", 3), 3, may_kill=True, kept_shares=[0.5, 0.9, 0.97])
+        cluster.start()
+    conclude(cluster, [guest])
+    return f"{cluster.summary()}, among {guest.saved_writes} saved writes"
+
+
 TRIALS = {
     "uring": functools.partial(under_load, hosts=3, engine="uring"),
     "threads": functools.partial(under_load, hosts=4, engine="threads", stores=2),
     "ext4": functools.partial(under_load, hosts=5, engine="uring", kind=Ext4),
     "first-starts": first_starts,
     "staging": after_staging,
+    "laps": over_old_laps,
 }
