@@ -10,6 +10,10 @@ use crate::harness::nbd::Client;
 use crate::harness::network::in_namespaces;
 use crate::harness::{BLOCK, Cluster, Image, MIB, OBJECT, SECTOR, assert_same, eventually, number, until};
 
+/// What older folders are converted to.
+const OLDEST_FORMAT: usize = 11;
+const NEWEST_FORMAT: usize = 12;
+
 #[derive(Clone, Copy, PartialEq)]
 enum Start {
     /// As after an upgrade and a reboot.
@@ -173,13 +177,15 @@ impl Upgraded {
         }
     }
 
-    fn raise_the_format_and_cut_the_power(&mut self) {
-        let (cluster, before) = (&mut self.cluster, 11);
+    fn raise_the_format_and_cut_the_power(&mut self, before: usize) {
+        let cluster = &mut self.cluster;
         assert_eq!(number(&cluster.await_ok()["format"]), before);
-        cluster.run("cluster upgrade");
+        if before < NEWEST_FORMAT {
+            cluster.run("cluster upgrade");
+        }
         cluster.cut_power(&cluster.all());
         cluster.revive(&cluster.all());
-        assert!(number(&cluster.await_ok()["format"]) > before);
+        assert_eq!(number(&cluster.await_ok()["format"]), NEWEST_FORMAT);
     }
 
     fn bring_back_the_absent(&mut self) {
@@ -192,7 +198,8 @@ impl Upgraded {
 fn opens_whole(archive: &str, start: Start) {
     in_namespaces(|| {
         let mut upgraded = Upgraded::unpack(archive, start);
-        upgraded.start(start, if archive.starts_with("11/") { &[] } else { &["--convert"] });
+        let format: usize = archive.split_once('/').unwrap().0.parse().unwrap();
+        upgraded.start(start, if format >= OLDEST_FORMAT { &[] } else { &["--convert"] });
         upgraded.check_and_end_reservations();
         upgraded.check_every_byte();
         upgraded.check_labels_and_tokens();
@@ -200,8 +207,8 @@ fn opens_whole(archive: &str, start: Start) {
         upgraded.bring_back_the_absent();
         upgraded.cluster.await_checkpoints();
         upgraded.check_every_byte();
-        if !archive.starts_with("9/") {
-            upgraded.raise_the_format_and_cut_the_power();
+        if format > 9 {
+            upgraded.raise_the_format_and_cut_the_power(format.max(OLDEST_FORMAT));
             upgraded.check_every_byte();
             upgraded.check_labels_and_tokens();
         }
@@ -291,6 +298,32 @@ fn format_11_opens_after_a_resume_and_the_hosts_that_missed_it_follow() {
 #[test]
 fn format_11_opens_after_a_salvage_and_the_hosts_that_were_given_up_rejoin() {
     opens_whole("11/salvaged", Start::InPlace);
+}
+
+#[test]
+fn format_12_opens_after_a_clean_stop_and_a_node_that_was_away_follows() {
+    opens_whole("12/stopped", Start::InPlace);
+}
+
+#[test]
+fn format_12_opens_from_a_backup() {
+    opens_whole("12/power-cut", Start::FromBackup);
+}
+
+#[test]
+fn format_12_opens_after_a_resume_and_the_hosts_that_missed_it_follow() {
+    opens_whole("12/resumed", Start::InPlace);
+}
+
+#[test]
+fn format_12_opens_after_a_salvage_and_the_hosts_that_were_given_up_rejoin() {
+    opens_whole("12/salvaged", Start::InPlace);
+}
+
+/// Bug 4200.
+#[test]
+fn format_12_opens_with_frames_torn_over_an_earlier_lap_although_the_power_fails_again_and_again() {
+    opens_whole("12/torn", Start::Interrupted);
 }
 
 #[test]
