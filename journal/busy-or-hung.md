@@ -17,7 +17,9 @@ Two watches each had a rule of their own, and both took queues for hangs: bugs [
 | has lost one command | everything else, promptly | stalled after 3 s |
 | has a queue of any length | operations as old as the queue is long | busy |
 
-Four is a guess at how often one sync goes through the queue, with a file system's journal. The rule has no speed in it, so it should hold for any drive.
+Four is a guess at how often one sync goes through the queue, with a file system's journal.
+
+At first the rule had no speed in it, and that was wrong: a drive that ended five writes a second passed for busy, stayed a holder, and held up repair for hours. So after seconds of waiting, a queue is an excuse only above 20 operations a second, with each 64 KiB as one more. That lies between the drives of 10 and of 50 that were tried, and is otherwise a guess.
 
 The first form of this rule let a batch that kept reading a bad sector pass for busy, for up to 3 s. `a_map_on_bad_sectors_costs_its_copy_and_not_its_drive` noticed that its drive was never left aside. So once an operation has failed during a batch, its reads count for nothing.
 

@@ -22,6 +22,10 @@ That would have put busy hosts out, so it came with [4205](4205-busy-hosts-are-m
 
 With the default settings, one more synced write and read of a page each second on a busy node, and every 3 s on an idle one.
 
+## Attack
+
+An outside test of that fix, by a model, paused seven hosts' only drives for 7 s, four times. Hosts were marked down 8 times, after their drives were back, since an ailment outlasts its cause by three probes. Now one right probe keeps the node from going down, and only its return takes three. `a_last_drive_that_pauses_for_seven_seconds_costs_no_epoch` has that.
+
 ## Tests
 
 `fitness::an_idle_node_whose_last_drive_hangs_is_repaired`, `a_node_whose_last_drive_fails_every_read_is_repaired` and `a_node_whose_last_drive_returns_rubbish_is_repaired`, with the data directory, one drive and two.

@@ -19,7 +19,11 @@ Readers still starve write-back on such drives. That is the scheduler's fault, a
 
 ## Cost
 
-A host whose drive is slow but keeps working stays up, and gateways go round it.
+A host whose drive is slow, but does 20 operations a second, stays up and keeps its share of the copies. Gateways go round it only for requests.
+
+## Attack
+
+An outside test of that fix, by a model, capped one host's drive at 5 reads and 5 writes a second. 0.4.0 marked it down within 20 s. With the fix it stayed up, and repair never ended. So a queue now excuses only a drive that does 20 operations a second. `a_node_whose_drive_has_all_but_stopped_is_marked_down` has that.
 
 ## Tests
 

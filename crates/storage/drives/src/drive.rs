@@ -22,6 +22,8 @@ pub struct Drive {
     cause: RefCell<Option<String>>,
     /// What is wrong with a drive that serves all the same, since the node has no other.
     pub ailment: RefCell<Option<String>>,
+    /// How many probes in a row were right, however slow, since it last hung for seconds.
+    pub right_probes: Cell<u32>,
     pub is_given_up: Cell<bool>,
     /// It can't be opened before the node has joined, so the start mustn't wait for it.
     pub awaits_cluster: Cell<bool>,
@@ -77,6 +79,7 @@ impl Drive {
             state: state.into(),
             cause,
             ailment,
+            right_probes: Cell::default(),
             is_given_up,
             awaits_cluster,
             volume,

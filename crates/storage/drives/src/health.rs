@@ -42,8 +42,6 @@ struct Probes {
     wanted: Signal,
     /// How many in a row were right and prompt, since the drive last stalled.
     good: Cell<u32>,
-    /// How many in a row were right, however slow, since the drive last hung for seconds.
-    right: Cell<u32>,
     /// When the last one began, if it was right, however long it took.
     last_right: Cell<Option<Instant>>,
 }
@@ -69,6 +67,14 @@ impl Drives {
         self.listed.borrow().iter().any(|drive| drive.ailment.borrow().is_some())
     }
 
+    /// The same, and no probe has been right since. Otherwise it may be over.
+    pub fn is_still_ailing(&self) -> bool {
+        self.listed
+            .borrow()
+            .iter()
+            .any(|drive| drive.ailment.borrow().is_some() && drive.right_probes.get() == 0)
+    }
+
     /// The age of the oldest operation on any serving drive, unless what that drive has ended `since` shows it to be
     /// merely busy. `in_data_folder` is that of the oldest which others than a store have in the data directory.
     pub fn longest_held(&self, since: Instant, mut in_data_folder: Duration) -> Duration {
@@ -79,7 +85,8 @@ impl Drives {
             if drive.entry().path.is_none() {
                 oldest = oldest.max(std::mem::take(&mut in_data_folder));
             }
-            if !volume.folder.progress().is_moving(since, oldest) {
+            let progress = volume.folder.progress();
+            if !progress.is_moving(since, oldest) || progress.is_crawling() {
                 longest = longest.max(oldest);
             }
         }
@@ -105,10 +112,10 @@ impl Drives {
             let is_good = outcome.is_ok() && self.rt.now() - began < STALL;
             probes.good.update(|good| if is_good { good.saturating_add(1) } else { 0 });
             probes.last_right.set(outcome.is_ok().then_some(began));
-            probes.right.update(|right| if outcome.is_ok() { right.saturating_add(1) } else { 0 });
+            drive.right_probes.update(|right| if outcome.is_ok() { right.saturating_add(1) } else { 0 });
             wrong = if outcome.is_ok() { 0 } else { wrong.saturating_add(1) };
             match outcome {
-                Ok(()) if probes.right.get() >= PROBES_TO_RETURN && drive.ailment.take().is_some() => {
+                Ok(()) if drive.right_probes.get() >= PROBES_TO_RETURN && drive.ailment.take().is_some() => {
                     tracing::info!(drive = self.path_of(drive), "a drive works again")
                 }
                 Ok(()) => {}
@@ -186,7 +193,9 @@ impl Drives {
             // A batch that tries a bad sector again and again ends reads too, and gets nowhere.
             let is_in_vain = progress.has_failed_within(batch_time)
                 && (batch_time >= BATCH_MAX || !progress.has_changed(last_look));
-            let is_moving = progress.is_moving(last_look, oldest) && !is_in_vain;
+            let is_moving = progress.is_moving(last_look, oldest)
+                && !is_in_vain
+                && !(batch_time >= BATCH_MAX && progress.is_crawling());
             // A batch may be late for want of CPU, with nothing on the drive at all.
             let is_at_the_drive = oldest >= HELD_MIN;
             stalled_looks = if is_awaited && is_at_the_drive && !is_moving { stalled_looks + 1 } else { 0 };
@@ -201,7 +210,7 @@ impl Drives {
                 }
             }
             if stalled_looks >= SLOW_LOOKS {
-                probes.right.set(0);
+                drive.right_probes.set(0);
                 self.note_ailment(drive, HANGS.into());
             }
             if drive.state() != DriveState::Stalled {

@@ -17,6 +17,31 @@ type Outcome<T> = Local<'static, Result<T, FileError>>;
 
 /// One operation may go through the drive's queue this often, as a sync does that commits a file system's journal.
 const PASSES_MAX: u32 = 4;
+/// A drive that does less work than this in a second has all but stopped. A spinning disk does five times as much.
+const WORK_PER_SECOND_MIN: f64 = 20.0;
+/// An operation is one unit of work, and so is each such length that it moves.
+const BYTES_PER_WORK: usize = 64 << 10;
+const TALLY_SPAN: Duration = Duration::from_millis(1500);
+
+/// The work that has ended in this span, and in the one before.
+#[derive(Clone, Copy, Default)]
+struct Tally {
+    began: Instant,
+    latest: usize,
+    earlier: usize,
+}
+
+impl Tally {
+    fn at(self, now: Instant) -> Self {
+        match now - self.began {
+            age if age < TALLY_SPAN => self,
+            age if age < 2 * TALLY_SPAN => {
+                Self { began: self.began + TALLY_SPAN, latest: 0, earlier: self.latest }
+            }
+            _ => Self { began: now, latest: 0, earlier: 0 },
+        }
+    }
+}
 
 /// What a drive has lately ended.
 pub struct Progress {
@@ -26,6 +51,7 @@ pub struct Progress {
     last_failure: Cell<Option<Instant>>,
     /// How long the slowest of the latest operations took, and when it ended.
     slowest: Cell<(Duration, Instant)>,
+    tally: Cell<Tally>,
 }
 
 impl Progress {
@@ -33,6 +59,13 @@ impl Progress {
     pub fn is_moving(&self, since: Instant, oldest: Duration) -> bool {
         let is_queued = self.last_end.get() >= Some(since) && oldest <= PASSES_MAX * self.slowest.get().0;
         is_queued || (self.has_changed(since) && oldest < OVERTAKEN_MAX)
+    }
+
+    /// Whether it ends too little for a queue to be the reason. That says something only after seconds of waiting.
+    pub fn is_crawling(&self) -> bool {
+        let now = self.rt.now();
+        let Tally { began, latest, earlier } = self.tally.get().at(now);
+        ((latest + earlier) as f64) < WORK_PER_SECOND_MIN * (TALLY_SPAN + (now - began)).as_secs_f64()
     }
 
     /// Whether it has ended anything but reads.
@@ -44,12 +77,14 @@ impl Progress {
         self.last_failure.get().is_some_and(|failure| self.rt.now() - failure <= time)
     }
 
-    fn note<T>(&self, began: Instant, is_change: bool, outcome: &Result<T, FileError>) {
+    fn note<T>(&self, began: Instant, is_change: bool, bytes: usize, outcome: &Result<T, FileError>) {
         let (now, (slowest, ended)) = (self.rt.now(), self.slowest.get());
         if now - began >= slowest || now - ended > STALL {
             self.slowest.set((now - began, now));
         }
         self.last_end.set(Some(now));
+        let tally = self.tally.get().at(now);
+        self.tally.set(Tally { latest: tally.latest + 1 + bytes / BYTES_PER_WORK, ..tally });
         if is_change {
             self.last_change.set(Some(now));
         }
@@ -67,10 +102,10 @@ pub struct Tracked<T: ?Sized> {
 
 impl Tracked<dyn Folder> {
     pub fn new(rt: Rt, inner: Rc<dyn Folder>) -> Rc<Self> {
-        let (last_end, last_change, last_failure, slowest) = Default::default();
+        let (last_end, last_change, last_failure, slowest, tally) = Default::default();
         Rc::new(Self {
             inner,
-            progress: Rc::new(Progress { rt, last_end, last_change, last_failure, slowest }),
+            progress: Rc::new(Progress { rt, last_end, last_change, last_failure, slowest, tally }),
         })
     }
 
@@ -80,17 +115,13 @@ impl Tracked<dyn Folder> {
 }
 
 impl<T: ?Sized> Tracked<T> {
-    fn track<R: 'static>(&self, operation: Outcome<R>, is_change: bool) -> Outcome<R> {
+    fn track<R: 'static>(&self, operation: Outcome<R>, is_change: bool, bytes: usize) -> Outcome<R> {
         let (progress, began) = (self.progress.clone(), self.progress.rt.now());
-        Box::pin(operation.inspect(move |outcome| progress.note(began, is_change, outcome)))
-    }
-
-    fn reading(&self, read: Outcome<Bytes>) -> Outcome<Bytes> {
-        self.track(read, false)
+        Box::pin(operation.inspect(move |outcome| progress.note(began, is_change, bytes, outcome)))
     }
 
     fn change(&self, operation: Outcome<()>) -> Outcome<()> {
-        self.track(operation, true)
+        self.track(operation, true, 0)
     }
 }
 
@@ -155,19 +186,21 @@ impl File for Tracked<dyn File> {
     }
 
     fn read(&self, offset: u64, length: usize) -> Outcome<Bytes> {
-        self.reading(self.inner.read(offset, length))
+        self.track(self.inner.read(offset, length), false, length)
     }
 
     fn read_uncached(&self, offset: u64, length: usize) -> Outcome<Bytes> {
-        self.reading(self.inner.read_uncached(offset, length))
+        self.track(self.inner.read_uncached(offset, length), false, length)
     }
 
     fn write(&self, offset: u64, parts: Vec<Bytes>) -> Outcome<()> {
-        self.change(self.inner.write(offset, parts))
+        let length = parts.iter().map(Bytes::len).sum();
+        self.track(self.inner.write(offset, parts), true, length)
     }
 
     fn write_synced(&self, offset: u64, parts: Vec<Bytes>) -> Outcome<()> {
-        self.change(self.inner.write_synced(offset, parts))
+        let length = parts.iter().map(Bytes::len).sum();
+        self.track(self.inner.write_synced(offset, parts), true, length)
     }
 
     fn sync(&self) -> Outcome<()> {

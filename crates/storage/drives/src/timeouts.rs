@@ -18,7 +18,7 @@ pub const HELD_MIN: Duration = Duration::from_millis(2);
 
 /// A batch that has taken this long may be reading rubbish again and again, so it brings the next probe forward.
 pub const OVERDUE: Duration = Duration::from_millis(150);
-/// For a batch whose reads fail, however the drive answers its probes. It is less than has a whole node marked down.
+/// For a batch whose reads fail, or whose drive crawls. It is less than has a whole node marked down.
 pub const BATCH_MAX: Duration = Duration::from_secs(3);
 /// An operation hangs if it takes this long while later writes end promptly.
 pub const OVERTAKEN_MAX: Duration = Duration::from_secs(3);

@@ -81,7 +81,7 @@ impl DriveWatch {
                 self.probe_drive(probing_since.clone());
             }
             rt.sleep(if begins_probe { STALL } else { STALL.saturating_sub(check_time) }).await;
-            let look = self.look_at_drive().await;
+            let look = self.look_at_drive(has_stalled).await;
             // A drive is fit again only by a probe that has ended before the next look.
             let awaits_proof = has_stalled && !begins_probe;
             let is_probe_late = has_stalled && probing_since.get().is_some();
@@ -114,16 +114,18 @@ impl DriveWatch {
         }
     }
 
-    async fn look_at_drive(&self) -> Look {
+    /// One right probe keeps an ailing drive's node from going down. Once it `has_stalled`, that takes several.
+    async fn look_at_drive(&self, has_stalled: bool) -> Look {
         let probing_since = self.probing_since.get();
         let probe_stall = probing_since.map_or(Duration::ZERO, |since| self.cx.rt().now() - since);
         // Both files, because gateways send no write-back to a node that has left an append unanswered.
         let (store_stall, has_usable_drive, is_ailing) = self
             .cx
             .holder
-            .read(|there| {
+            .read(move |there| {
                 let drives = there.holder.store();
-                (drives.stall(), drives.has_usable_drive(), drives.is_ailing())
+                let is_ailing = if has_stalled { drives.is_ailing() } else { drives.is_still_ailing() };
+                (drives.stall(), drives.has_usable_drive(), is_ailing)
             })
             .await;
         let (log_stall, is_cleaner_stuck) =
@@ -163,7 +165,7 @@ impl DriveWatch {
     pub async fn is_drive_stalling(&self) -> bool {
         let Some(doubted_at) = self.doubted_at.get() else { return false };
         let since_then = self.cx.rt().now() - doubted_at;
-        self.look_at_drive().await.stall() >= since_then
+        self.look_at_drive(false).await.stall() >= since_then
     }
 
     /// Halts the node if its folder is emptied. The next start then finds what is really there.

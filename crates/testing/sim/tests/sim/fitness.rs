@@ -169,3 +169,36 @@ fn a_drive_that_holds_one_sync_is_stalled_however_much_else_it_ends() {
         });
     }
 }
+
+#[test]
+fn a_node_whose_drive_has_all_but_stopped_is_marked_down() {
+    for drives in 0..=1 {
+        Cluster::simulate(0, Layout { drives, cache_size: 1 << 20, ..Layout::of(4) }, async |cluster| {
+            let guest = create(&cluster, "disk", 0).await;
+            stores(&cluster).iter().for_each(|drive| drive.set_operation_rate(8));
+            let writes = async {
+                loop {
+                    let offset = cluster.random().below(SLOTS * SLOT / BLOCK as u64) * BLOCK as u64;
+                    write_block(&guest, offset, 1).await;
+                    cluster.sleep(Duration::from_millis(20)).await;
+                }
+            };
+            race(until(&cluster, secs(60), "down", |it| it.nodes[VICTIM].state != NodeState::Up), writes)
+                .await;
+        });
+    }
+}
+
+#[test]
+fn a_last_drive_that_pauses_for_seven_seconds_costs_no_epoch() {
+    Cluster::simulate(0, Layout { drives: 1, ..Layout::of(4) }, async |cluster| {
+        let epoch = status(&cluster).await.epoch;
+        for _ in 0..24 {
+            stores(&cluster).iter().for_each(Drive::freeze);
+            cluster.sleep(secs(7)).await;
+            stores(&cluster).iter().for_each(Drive::mend);
+            cluster.sleep(Duration::from_millis(8300)).await;
+        }
+        assert_eq!(status(&cluster).await.epoch, epoch);
+    });
+}
