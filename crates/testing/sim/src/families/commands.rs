@@ -24,6 +24,7 @@ impl Operator {
     async fn adopt(&mut self, name: String, source: Option<(u64, u64)>, live: Image) -> u64 {
         let listed = self.list(UsageMode::Skip).await;
         let id = listed.iter().find(|it| it.name == name).expect("wrong answer: a new disk isn't listed").id;
+        self.latest = id;
         let descent = source.map_or_else(Vec::new, |(parent, snapshot)| {
             [&self.disk(parent).descent[..], &[(snapshot, id)]].concat()
         });
@@ -113,7 +114,7 @@ impl Operator {
         let names = ids.map(|id| self.disk(id).name.clone());
         let guests = [self.open(&names[0]).await, self.open(&names[1]).await];
         let (machine, is_over) = (self.cluster.machine(maker.index), Cell::new(false));
-        let delay = Duration::from_millis(*self.random().pick(&[0, 10, 50, 100]));
+        let delay = Duration::from_millis(*self.random().pick(&[0, 30, 60, 90]));
         let members = names.clone().map(|disk| (disk, snapshot.clone()));
         let take = async move |node: Rc<Node>| {
             let mut snapshots = Vec::new();
@@ -135,8 +136,16 @@ impl Operator {
                 instants.push(images);
                 self.has_parent(ids[nth]).await;
             }
+            self.cluster.sleep(4 * delay).await;
             instants
         };
+        let freeing = async {
+            loop {
+                self.bring_freeing_on().await;
+                self.cluster.sleep(Duration::from_millis(20)).await;
+            }
+        };
+        let writes = kelpie_env::race(writes, freeing);
         let (outcome, mut instants) =
             futures::join!(async { (maker.call(take).await, is_over.set(true)).0 }, writes);
         for (id, image) in ids.into_iter().zip(instants[instants.len() - 1].clone()) {
@@ -167,9 +176,7 @@ impl Operator {
         details.expect("no node dies during a step").expect("needless error").parent.is_some()
     }
 
-    pub(super) async fn delete_snapshot(&mut self, id: u64) {
-        let deletable = self.disk(id).snapshots.len() - usize::from(self.disk(id).state == State::Mirror);
-        let nth = self.random().below(deletable as u64) as usize;
+    pub(super) async fn delete_snapshot(&mut self, id: u64, nth: usize) {
         self.expect_snapshot(id, nth).await;
         let snapshot = self.disk_mut(id).snapshots.remove(nth);
         self.execute(id, DiskCommand::DeleteSnapshot { snapshot: snapshot.name() }).await;

@@ -24,8 +24,7 @@ use crate::{Cluster, Layout};
 
 const BLOCK: u64 = 4096;
 const STEPS: u64 = 90;
-const STEPS_PER_AUDIT: u64 = 15;
-const DISKS_MAX: usize = 5;
+const STEPS_PER_AUDIT: u64 = 10;
 const RECOVERY: Duration = Duration::from_secs(120);
 /// After a power cut, a slot with four old objects has some merged, which copies blocks that snapshots keep. The model
 /// can't tell which, so a seed with a power cut rolls no disk back more often than this.
@@ -53,6 +52,11 @@ struct Operator {
     serial: Cell<u64>,
     /// The step at which the power fails.
     cut_at: Option<u64>,
+    /// Each deed as often as it is to be drawn. Every seed favours some, so that their rarer sequences come up.
+    deeds: Vec<Deed>,
+    disks_max: usize,
+    /// The disk that was last made or changed. The next deed is likely to be for that too.
+    latest: u64,
     tally: FamilyTally,
     story: Vec<String>,
 }
@@ -82,14 +86,14 @@ const WEIGHTS: [(Deed, usize); 17] = [
     (Deed::Write, 8),
     (Deed::Snapshot, 5),
     (Deed::Group, 4),
-    (Deed::DeleteSnapshot, 6),
+    (Deed::DeleteSnapshot, 3),
     (Deed::CloneSnapshot, 3),
     (Deed::ClonePresent, 2),
     (Deed::Rollback, 3),
     (Deed::Flatten, 1),
     (Deed::Grow, 1),
     (Deed::Import, 1),
-    (Deed::Delete, 3),
+    (Deed::Delete, 2),
     (Deed::Trash, 1),
     (Deed::Undelete, 4),
     (Deed::Demote, 1),
@@ -113,9 +117,12 @@ pub fn run_seed_with_families(seed: u64) -> FamilyTally {
     tracing::info!("{layout:?}");
     // Three voters would wait for an operator.
     let cut_at = (random.chance(1.0 / 3.0) && layout.nodes >= 5).then(|| random.below(STEPS));
+    let favoured = |(deed, weight): (Deed, usize)| vec![deed; weight * random.pick(&[1, 1, 4])];
+    let (deeds, disks_max) = (WEIGHTS.into_iter().flat_map(favoured).collect(), *random.pick(&[2, 3, 5]));
     Cluster::simulate(seed, layout, async |cluster| {
-        let (family, serial, tally, story) = Default::default();
-        let mut operator = Operator { cluster, family, serial, cut_at, tally, story };
+        let (family, serial, latest, tally, story) = Default::default();
+        let mut operator =
+            Operator { cluster, family, serial, cut_at, deeds, disks_max, latest, tally, story };
         operator.live().await;
         FamilyTally { trace: operator.cluster.world.trace(), ..operator.tally.clone() }
     })
@@ -140,10 +147,10 @@ impl Operator {
             let (deed, id) = self.draw();
             self.story.push(format!("{deed:?} {}", self.disk(id).name));
             tracing::info!(step, ?deed, disk = self.disk(id).name, id);
+            self.latest = id;
             self.carry_out(deed, id).await;
-            // It brings freeing on while the checkpoints that the command has left are still the newest.
             if self.random().chance(0.5) {
-                self.cluster.any_server().await.call(async |node| node.check_leaks(true).await).await;
+                self.bring_freeing_on().await;
             }
             self.cluster.sleep(Duration::from_millis(*self.random().pick(&[0, 0, 300, 3000]))).await;
             if (step + 1).is_multiple_of(STEPS_PER_AUDIT) {
@@ -157,10 +164,12 @@ impl Operator {
     }
 
     fn draw(&self) -> (Deed, u64) {
-        let deeds = Vec::from_iter(WEIGHTS.into_iter().flat_map(|(deed, weight)| vec![deed; weight]));
-        let ids = Vec::from_iter(self.family.0.keys().copied());
+        let mut ids = Vec::from_iter(self.family.0.keys().copied());
+        if ids.contains(&self.latest) {
+            ids.extend(vec![self.latest; ids.len()]);
+        }
         loop {
-            let (deed, id) = (*self.random().pick(&deeds), *self.random().pick(&ids));
+            let (deed, id) = (*self.random().pick(&self.deeds), *self.random().pick(&ids));
             if self.allows(deed, self.disk(id)) {
                 return (deed, id);
             }
@@ -169,7 +178,7 @@ impl Operator {
 
     fn allows(&self, deed: Deed, disk: &Disk) -> bool {
         let (is_plain, snapshots) = (disk.state == State::Plain, disk.snapshots.len());
-        let (has_room, is_alone) = (self.family.0.len() < DISKS_MAX, self.family.0.len() == 1);
+        let (has_room, is_alone) = (self.family.0.len() < self.disks_max, self.family.0.len() == 1);
         match deed {
             Deed::Write | Deed::Snapshot | Deed::Grow | Deed::Demote => is_plain,
             Deed::Group => is_plain && self.plain_disks().len() >= 2,
@@ -198,14 +207,26 @@ impl Operator {
     async fn carry_out(&mut self, deed: Deed, id: u64) {
         match deed {
             Deed::Write => self.write(id).await,
-            Deed::Snapshot => self.snapshot(id).await,
+            Deed::Snapshot => {
+                if self.random().chance(0.7) {
+                    self.write(id).await;
+                }
+                self.snapshot(id).await;
+            }
             Deed::Group => self.group(id).await,
-            Deed::DeleteSnapshot => self.delete_snapshot(id).await,
+            Deed::DeleteSnapshot => {
+                let deletable =
+                    self.disk(id).snapshots.len() - usize::from(self.disk(id).state == State::Mirror);
+                self.delete_snapshot(id, self.random().below(deletable as u64) as usize).await;
+            }
             Deed::CloneSnapshot => self.clone_snapshot(id).await,
             Deed::ClonePresent => _ = self.clone_present(id).await,
             Deed::Rollback => {
-                let nth = self.random().below(self.disk(id).snapshots.len() as u64);
-                self.roll_back(id, nth as usize).await;
+                let nth = self.random().below(self.disk(id).snapshots.len() as u64) as usize;
+                self.roll_back(id, nth).await;
+                if self.random().chance(0.5) {
+                    self.delete_snapshot(id, nth).await;
+                }
             }
             Deed::Flatten => self.flatten(id).await,
             Deed::Grow => self.grow(id).await,
@@ -224,6 +245,11 @@ impl Operator {
                 self.until_all_serve().await;
             }
         }
+    }
+
+    /// The audits would come to the same, but seldom while the checkpoints that a command leaves are still the newest.
+    async fn bring_freeing_on(&self) {
+        self.cluster.any_server().await.call(async |node| node.check_leaks(true).await).await;
     }
 
     async fn cut_power(&mut self) {

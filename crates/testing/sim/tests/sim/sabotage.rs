@@ -173,7 +173,7 @@ fn families_catch(rule: Rule, expected: &str, script: fn()) {
 
 #[test]
 fn ignore_pending_snapshots() {
-    script_catches(
+    families_catch(
         Rule::IgnorePendingSnapshots,
         UNREADABLE,
         families::a_groups_pending_snapshot_keeps_what_its_disk_inherited,
@@ -191,7 +191,7 @@ fn ask_released_parents() {
 
 #[test]
 fn compare_only_neighbours() {
-    script_catches(
+    families_catch(
         Rule::CompareOnlyNeighbours,
         WRONG_BILL,
         families::blocks_that_a_rollback_gives_up_between_two_snapshots_are_billed_once,
