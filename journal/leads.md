@@ -56,7 +56,9 @@ None of these was run to a result.
 
 - `chaos::two_voters_may_forget_anything` failed with "a needless wait" at 1000d8d0, which has the anchor and not the rule of a tenth. It passed 500 seeds afterwards. That rule also changed when the test's operator confirms, and the failure wasn't traced.
 - `check` reported 16 leaked copies after an outside test's rollbacks. Nobody looked whether they were freed later.
-- `accept-loss` empties the caches of inode pages too, which may have a page's last copy. No test covers that.
+- `accept-loss` stores a list of snapshots again only if an audit or a takeover has cached it. A writer that made the list knows its contents, and doesn't store it again. Only read.
+- An audit has 5 s, and reads each snapshot's pages in turn. With thousands of snapshots it may never judge an object. Only read.
+- One node's queue frees for all the deleted ancestors that it is first holder of, and walks every descendant for each. A long chain may hold up other disks' freeing. Only read.
 - `accept-loss --keep` of the other side, which is bug 2401's way out, gives up whatever only the refused side has. The refusal says so.
 - No model covers `VoteWithout`, or the exemption of up to five hosts from the rule of a tenth. A node of 0.3.0 that is given `accept-loss` doesn't check that rule.
 - The check of a loopback client's user needs the kernel's `sock_diag`. Without it every such URL is refused, the quick start's included. No kernel without it was tried.

@@ -17,7 +17,7 @@ A node of 0.3.0 doesn't do so, and must be restarted for the same effect.
 
 That destroys the last copies, and gives a running guest its errors sooner. So the preview and the runbook say to copy from within the guests first.
 
-A busy disk could also have saved a lost page by chance, by rewriting it from the cache. That chance now ends with the command. Pages never change, so storing the cached ones again should be possible, and wasn't built.
+A busy disk could also have saved a lost page by chance, by rewriting it from the cache. That chance now ends with the command. Pages never change, so storing the cached ones again should be possible. That became [bug 4244](4244-accept-loss-drops-a-block-map.md).
 
 Thought about only: storing the cached blocks again. As new writes they would change the disk's last writer, make its saved guest stale, and miss the snapshots. At their old versions they need a holder that takes a gateway's word for old data, and a cache has only a few of an object's blocks.
 

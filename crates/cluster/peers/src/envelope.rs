@@ -85,6 +85,7 @@ pub enum Kind {
     RecallDeaths = 243,
     FindLeaks = 61,
     Salvage = 62,
+    StoreCachedPages = 229,
     Survey = 63,
     FindNameless = 64,
     CheckRegion = 69,

@@ -129,11 +129,3 @@ impl Cache {
         metrics.cache_misses += self.misses.get();
     }
 }
-
-impl crate::Gateway {
-    /// For when a loss has been accepted. Nothing stores a cached block or page again, so one that has no other copy
-    /// would be read until it was evicted, and only then turn out to be lost.
-    pub fn clear_caches(&self) {
-        self.cache.clear();
-    }
-}

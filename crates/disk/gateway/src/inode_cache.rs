@@ -5,12 +5,13 @@
 //! not, so they can't push small ones out, and each has an [outline](Page::outline) among those.
 
 use std::cell::RefCell;
+use std::collections::BTreeMap;
 use std::rc::Rc;
 use std::sync::Arc;
 
 use kelpie_env::{Rt, race};
 use kelpie_inode::{Child, Directory, Folded, Page, Pages, Snapshot, Unreadable, stored};
-use kelpie_types::{BlockMask, ObjectId, codec};
+use kelpie_types::{BlockMask, Change, ObjectId, codec};
 use quick_cache::Weighter;
 use quick_cache::unsync::{Cache as Bounded, DefaultLifecycle};
 use rustc_hash::FxBuildHasher;
@@ -30,6 +31,24 @@ const OUTLINES_PER_YIELD: usize = 4;
 enum Small {
     Page(Page),
     Outline(Page),
+}
+
+/// Any part of a stored inode.
+pub(crate) enum Cached {
+    Page(Page),
+    Directory(Rc<Directory>),
+    Snapshots(Rc<Vec<Snapshot>>),
+}
+
+impl Cached {
+    /// What its writer stored.
+    pub fn to_change(&self, id: ObjectId) -> Change {
+        match self {
+            Self::Page(page) => stored::change(id, page),
+            Self::Directory(directory) => stored::change(id, &**directory),
+            Self::Snapshots(list) => stored::change(id, &**list),
+        }
+    }
 }
 
 #[derive(Clone)]
@@ -183,6 +202,20 @@ impl InodeCache {
     /// What is cached, with outlines in place of pages. Whatever it says is only a guess.
     pub fn outlines(&self) -> impl Pages {
         Outlines(self)
+    }
+
+    /// All that it has whole.
+    pub fn contents(&self) -> BTreeMap<ObjectId, Cached> {
+        let mut all = BTreeMap::new();
+        for (&id, small) in self.small.borrow().iter() {
+            if let Small::Page(page) = small {
+                all.insert(id, Cached::Page(page.clone()));
+            }
+        }
+        all.extend(self.large.borrow().iter().map(|(&id, it)| (id, Cached::Page(it.clone()))));
+        all.extend(self.directories.borrow().iter().map(|(&id, it)| (id, Cached::Directory(it.clone()))));
+        all.extend(self.snapshot_lists.borrow().iter().map(|(&id, it)| (id, Cached::Snapshots(it.clone()))));
+        all
     }
 
     pub fn remove(&self, id: ObjectId) {

@@ -37,6 +37,7 @@ mod outdated;
 mod ownership;
 mod pool;
 mod relocation;
+mod rescue;
 mod reserved;
 mod session;
 mod sharding;

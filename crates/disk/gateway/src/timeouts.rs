@@ -68,6 +68,9 @@ pub const FLATTEN_RETRY: Duration = Duration::from_millis(500);
 pub const LAST_ROLLBACK_CALL: Duration = Duration::from_secs(2);
 pub const STOPPED_DISK_CATALOG: Duration = Duration::from_secs(3);
 pub const AUDIT: Duration = Duration::from_secs(5);
+/// For storing cached inode pages again after a loss, and for finding out which of one disk's are garbage.
+pub const RESCUE: Duration = Duration::from_secs(15);
+pub const RESCUE_JUDGEMENT: Duration = Duration::from_secs(1);
 
 // Work in the background
 

@@ -8,7 +8,7 @@ use serde::de::DeserializeOwned;
 const LENGTH_BYTES: usize = size_of::<u32>();
 
 /// Two writers that make the same id make the same bytes, since both follow from the log alone.
-pub(crate) fn change(object: ObjectId, value: &impl Serialize) -> Change {
+pub fn change(object: ObjectId, value: &impl Serialize) -> Change {
     let encoded = codec::encode(value);
     let mut bytes = (encoded.len() as u32).to_le_bytes().to_vec();
     bytes.extend_from_slice(&encoded);

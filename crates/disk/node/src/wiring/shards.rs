@@ -191,7 +191,10 @@ impl Shards {
         total
     }
 
-    async fn on_each<F>(&self, job: impl FnOnce(Rc<Gateway>) -> F + Clone + Send + 'static) -> Vec<F::Output>
+    pub async fn on_each<F>(
+        &self,
+        job: impl FnOnce(Rc<Gateway>) -> F + Clone + Send + 'static,
+    ) -> Vec<F::Output>
     where
         F: Future<Output: Send> + 'static,
     {

@@ -54,6 +54,18 @@ impl Call for Salvage {
 
 policy!(Salvage => WhileAlive { timeout: SALVAGE_TIMEOUT, silence: SILENCE });
 
+/// Has a node store the inode pages that only its caches have, and then empty those. An older release rejects it.
+#[derive(Serialize, Deserialize)]
+struct StoreCachedPages;
+
+impl Call for StoreCachedPages {
+    const KIND: Kind = Kind::StoreCachedPages;
+    const HANDLING: Handling = Handling::Long;
+    type Reply = ();
+}
+
+policy!(StoreCachedPages => WhileAlive { timeout: SALVAGE_TIMEOUT, silence: SILENCE });
+
 /// Leaves out the nodes that `accept-loss` has removed already.
 pub(crate) fn ids_to_give_up(view: &View, names: &[String]) -> Result<Vec<NodeId>, Refusal> {
     names.iter().filter(|&name| !view.given_up.contains(name)).map(|name| id_of(view, name)).collect()
@@ -95,6 +107,7 @@ impl ClusterAdmin {
     pub fn new(cx: &Rc<Context>, reports: &Rc<Reports>, assessor: &Rc<Assessor>) -> Rc<Self> {
         let this = Rc::new(Self { cx: cx.clone(), reports: reports.clone(), assessor: assessor.clone() });
         cx.peers.serve(&this, Self::salvage);
+        cx.peers.serve(&this, Self::store_cached_pages);
         this
     }
 
@@ -318,6 +331,11 @@ impl ClusterAdmin {
         // One node at a time, or they would fight over the logs that they share.
         for round in 1..=SALVAGE_ROUNDS {
             let (view, mut outcome) = (self.view_that_all_holders_have().await?, Salvaged::Done);
+            if round == 1 {
+                // One node's salvage may need a page that only another has.
+                let calls = view.everybody().map(|member| self.cx.peers.call(member.id, StoreCachedPages));
+                futures::future::join_all(calls).await;
+            }
             // One that is down or sick may be the last keeper of some log, so the work isn't done without it.
             // The sick come last, and so are left only what nobody else could do.
             let mut members = Vec::from_iter(view.everybody());
@@ -372,11 +390,16 @@ impl ClusterAdmin {
         }
     }
 
-    async fn salvage(self: Rc<Self>, _: NodeId, salvage: Salvage) -> Salvaged {
+    async fn store_cached_pages(self: Rc<Self>, _: NodeId, _: StoreCachedPages) {
+        self.cx.shards.on_each(async |shard| shard.empty_caches().await).await;
+    }
+
+    async fn salvage(self: Rc<Self>, from: NodeId, salvage: Salvage) -> Salvaged {
         if self.cx.peers.view().number != salvage.epoch {
             return Salvaged::Unfinished;
         }
-        self.cx.shards.each(|shard| shard.clear_caches()).await;
+        // A caller of an older release hasn't asked for this.
+        self.clone().store_cached_pages(from, StoreCachedPages).await;
         // Accepting the loss made a new epoch, so what was found hopeless before is looked at again.
         let still_stranded = self.cx.keeper.ask(async |there| {
             let look_again = |log| there.keeper.retire_if_left_out(&there.logs, log);
