@@ -11,6 +11,7 @@ An inventory of the queues and messages that a user never meets. [The manual](..
 | Long requests partly received | 48 | |
 | Long replies, from the drive to the socket | 32 | |
 | The stores' leaves, edits and extents | 64 | |
+| Inode pages that checkpoints are rewriting | 96 | added later, and not in the 512: only a node that stores many large inodes at once reaches it |
 | Recovery's 16 fetches | 32 | |
 | The keeper's list of records, its cleaner, and spare buffers for files | 32 | an allowance; a reread briefly adds one segment, of up to 32 MiB |
 | The program, its threads and its connections | 48 | an allowance |
@@ -40,7 +41,7 @@ Where a bound is shared, everybody may have one request beyond it, so that nobod
 | Threads that close what a Unix socket's clients have left | one for each socket | it accepts nobody meanwhile |
 
 Any trim is charged 8 bytes for each slot that it spans, holes too, since a successor must look at them all. Likewise a 4 KiB write to a part of the disk that no other has touched is charged for the inode page
-that may have to be copied, and a record that stores the inode for the pages that were patched earlier. The first 1 MiB of pages in each checkpoint is free.
+that may have to be copied. The first 1 MiB of pages in each checkpoint is free. For the pages that were patched earlier, a checkpoint that stores the inode [takes a loan](bugs/4246-group-takes-the-guests-memory.md).
 
 ## Calls
 

@@ -23,7 +23,7 @@ That charge still counts against the node's memory, but not against the tail's b
 So the ratio is 2.1, against a target of 2. Reads rise alike, from 5.2 to 11.9 ms, so the rest is probably the work of 2.4 KB of inode for each I/O. That wasn't traced.
 Storing the inode at every checkpoint was only thought about. It would shrink the lump, but triple the rewriting on disks of a few TiB.
 
-A node whose memory is nearly full can still be throttled by the lump. Nobody has measured several such disks on one gateway.
+A node whose memory is nearly full can still be throttled by the lump. Several such disks on one gateway turned out to be [bug 4246](4246-group-takes-the-guests-memory.md), whose fix replaces this one.
 
 ## Tests
 

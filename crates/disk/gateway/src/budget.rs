@@ -8,7 +8,9 @@
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::SeqCst};
 
-use tokio::sync::{Notify, Semaphore, SemaphorePermit};
+use tokio::sync::Notify;
+
+use crate::loans::Lender;
 
 /// A takeover reads and rewrites a log's whole tail, so this bounds how long one takes.
 const TAIL_MAX: u64 = 64 << 20;
@@ -18,20 +20,20 @@ const HURRY_AT: f64 = 0.65;
 /// Writing back less than one part in this many of the memory would cost more than the room is worth.
 const SMALLEST_PART: u64 = 128;
 /// Beyond the budget, for writing back tails that didn't fit in it.
-const LOANS_MAX: u64 = 2 * TAIL_MAX;
+const TAIL_LOANS_MAX: u64 = 2 * TAIL_MAX;
+/// And for rewriting inode pages, which is enough for three of the largest at once.
+const PAGE_LOANS_MAX: u64 = 96 << 20;
 
 /// One for the node, so that a lone busy disk has the same room whatever the number of shards.
 pub(crate) struct Budget {
     size: u64,
     used: AtomicU64,
     pub freed: Freed,
-    loans: Semaphore,
-    /// Each disk that waits for a loan has a copy, so the copies are the count.
-    borrowers: Arc<()>,
+    /// Whoever needs both borrows for its tail first.
+    pub for_tails: Lender,
+    pub for_pages: Lender,
     last_loan_found_no_room: AtomicBool,
 }
-
-pub(crate) type Loan<'a> = SemaphorePermit<'a>;
 
 /// A condition variable for tasks on any of the gateway's threads.
 #[derive(Default)]
@@ -60,8 +62,6 @@ pub(crate) struct Share {
     held: u64,
     /// The bytes of its tail that aren't in memory.
     shed: u64,
-    /// Of what it holds, this is for rewriting the pages that earlier checkpoints patched. It is no part of the tail.
-    rewriting: u64,
 }
 
 impl Budget {
@@ -70,19 +70,10 @@ impl Budget {
             size,
             used: AtomicU64::new(0),
             freed: Freed::default(),
-            loans: Semaphore::new(LOANS_MAX as usize),
-            borrowers: Arc::default(),
+            for_tails: Lender::new(TAIL_LOANS_MAX),
+            for_pages: Lender::new(PAGE_LOANS_MAX.min(size)),
             last_loan_found_no_room: AtomicBool::new(false),
         }
-    }
-
-    pub async fn lend(&self, bytes: u64) -> Loan<'_> {
-        let _waiting = self.borrowers.clone();
-        self.loans.acquire_many(bytes.min(LOANS_MAX) as u32).await.expect("it is never closed")
-    }
-
-    pub fn has_borrowers_waiting(&self) -> bool {
-        Arc::strong_count(&self.borrowers) > 1
     }
 
     pub fn note_loan_outcome(&self, found_no_room: bool) {
@@ -91,7 +82,7 @@ impl Budget {
 
     /// Whether disks are waiting for loans because the drives are full.
     pub fn do_loans_lack_room(&self) -> bool {
-        self.has_borrowers_waiting() && self.last_loan_found_no_room.load(SeqCst)
+        self.for_tails.has_borrowers_waiting() && self.last_loan_found_no_room.load(SeqCst)
     }
 
     pub fn used(&self) -> u64 {
@@ -99,7 +90,7 @@ impl Budget {
     }
 
     pub fn share(self: &Arc<Self>) -> Share {
-        Share { budget: self.clone(), held: 0, shed: 0, rewriting: 0 }
+        Share { budget: self.clone(), held: 0, shed: 0 }
     }
 }
 
@@ -108,7 +99,7 @@ impl Share {
     pub fn fullness(&self) -> f64 {
         let free = self.budget.size.saturating_sub(self.budget.used());
         let of_memory = self.held as f64 / (2 * free).max(1) as f64;
-        of_memory.max((self.held + self.shed).saturating_sub(self.rewriting) as f64 / TAIL_MAX as f64)
+        of_memory.max((self.held + self.shed) as f64 / TAIL_MAX as f64)
     }
 
     /// Whether a disk's own writes could have come to so many bytes, once its `earlier` share has been given back.
@@ -127,10 +118,6 @@ impl Share {
 
     pub fn set_shed(&mut self, bytes: u64) {
         self.shed = bytes;
-    }
-
-    pub fn set_rewriting(&mut self, bytes: u64) {
-        self.rewriting = bytes;
     }
 
     /// Whether the disk holds enough to be written back.

@@ -32,6 +32,7 @@ mod events;
 mod handle;
 mod inode_cache;
 mod io;
+mod loans;
 mod messages;
 mod outdated;
 mod ownership;

@@ -7,7 +7,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use kelpie_env::sabotage::{Rule, broken, garbled};
 use kelpie_env::{YieldBudget, yield_now};
-use kelpie_holder::{Space, Terms};
+use kelpie_holder::{Space, Terms, Urgency};
 use kelpie_inode::{Action, Folded, Op, Step, Suspect, Unreadable, fold};
 use kelpie_log::Deposed;
 use kelpie_types::{BLOCK_SIZE, Change, Content, Position};
@@ -15,10 +15,10 @@ use kelpie_types::{BLOCK_SIZE, Change, Content, Position};
 use crate::background::sweep::free_early;
 use crate::cache::Vintage;
 use crate::disk::Disk;
+use crate::loans::{Loan, Turns};
 use crate::ownership::inherit::note_lost_writes;
-use crate::ownership::shedding::Turns;
 use crate::session::Session;
-use crate::state::{Base, DiskState, Plan};
+use crate::state::{Base, DiskState, Plan, rewriting_cost};
 use crate::{Gateway, timeouts};
 
 /// Written blocks stay cached if they came in writes of at most this many.
@@ -29,6 +29,8 @@ const CACHE_FILL_RATE: u64 = 8 << 20;
 const CACHING_COST: usize = 10;
 /// How many records are copied, or cleaned from the dirty map, between chances for other tasks to run.
 const RECORDS_PER_STEP: usize = 1024;
+/// Fewer pages than this need no loan, and so never wait behind a large disk's.
+const PAGE_LOAN_MIN: u64 = 512 << 10;
 
 impl Session {
     /// Waits for a checkpoint that covers `position`, asking for one if need be.
@@ -49,7 +51,7 @@ impl Session {
 
     /// Makes checkpoints for as long as the session lasts.
     pub async fn write_back(&self, disk: &Disk) {
-        let (gateway, mut turns) = (&disk.gateway, Turns::default());
+        let (gateway, turns) = (&disk.gateway, Turns::default());
         loop {
             if disk.wants_to_move(self) {
                 disk.offer_to_move(self).await;
@@ -59,20 +61,21 @@ impl Session {
             match time {
                 None => prompted.await,
                 Some(time) if time > self.rt.now() => drop(self.rt.deadline(time, prompted).await),
-                Some(_) if self.checkpoint(gateway, &mut turns).await.is_err() => return,
+                Some(_) if self.checkpoint(gateway, &turns).await.is_err() => return,
                 Some(_) => {}
             }
         }
     }
 
-    async fn checkpoint(&self, gateway: &Gateway, turns: &mut Turns) -> Result<(), Deposed> {
+    async fn checkpoint(&self, gateway: &Gateway, turns: &Turns) -> Result<(), Deposed> {
         let is_shed = self.state().tail().is_shed();
         let loan = if is_shed { Some(Box::pin(self.borrow_memory(gateway)).await) } else { None };
         let Plan { through, is_in_round } = self.change(DiskState::begin_checkpoint);
         self.writer.commit(through).await?;
         let leisure = self.change(DiskState::begin_write_back);
         let steps = self.steps_to_fold(through).await;
-        let store = async |steps: &[Step]| self.store(gateway, steps, through, leisure, is_in_round).await;
+        let store =
+            async |steps: &[Step]| self.store(gateway, turns, steps, through, leisure, is_in_round).await;
         let stored = match loan {
             Some(_) => Box::pin(self.store_in_turn(gateway, turns, &steps, store)).await,
             None => store(&steps).await,
@@ -82,7 +85,7 @@ impl Session {
             return Ok(());
         };
         self.refresh_cache(gateway, &folded).await;
-        let Folded { mut meta, data, mut suspects, retired, inode, .. } = folded;
+        let Folded { mut meta, data, mut suspects, retired, .. } = folded;
         meta.staging_horizon = if broken(Rule::IgnoreStagingHorizon) {
             Position(u64::MAX)
         } else {
@@ -92,8 +95,7 @@ impl Session {
         let spent = self.change(|state| state.take_spent(&meta));
         suspects.extend(spent.iter().map(|spent| Suspect::whole(spent.object)));
         let (has_chores, state) = (meta.has_chores(), meta.to_checkpoint());
-        let written = state.len() + inode.iter().map(|change| change.weight()).sum::<usize>();
-        gateway.checkpoint_bytes.update(|total| total + written as u64);
+        gateway.checkpoint_bytes.update(|total| total + state.len() as u64);
         let view = gateway.peers.view();
         self.writer.checkpoint(through, garbled(Rule::GarbleDiskCheckpoints, state), has_chores).await?;
 
@@ -173,22 +175,39 @@ impl Session {
         Ok(Some(folded))
     }
 
-    /// Folds the steps and gets the result onto three hosts. Gives up only if they have no room.
+    /// Waits for the memory to rewrite the inode's pages. Guests go on meanwhile, since none of it is theirs.
+    async fn borrow_for_pages<'a>(
+        &self,
+        gateway: &'a Gateway,
+        base: &Base,
+        steps: &[Step],
+    ) -> Option<Loan<'a>> {
+        let bytes = Some(rewriting_cost(base, steps)).filter(|&bytes| bytes >= PAGE_LOAN_MIN)?;
+        // A disk whose keepers are away can store nothing, and mustn't keep others waiting for that.
+        self.confirmed_view(&gateway.peers).await;
+        Some(gateway.budget.for_pages.lend(bytes).await)
+    }
+
+    /// Folds the steps and gets the result onto three hosts, and gives it without its inode pages. Gives up only if the
+    /// hosts have no room, or other disks have long been waiting for its loan.
     async fn store(
         &self,
         gateway: &Gateway,
+        turns: &Turns,
         steps: &[Step],
         through: Position,
         leisure: Duration,
         is_in_round: bool,
     ) -> Option<Folded> {
         let base = self.base();
-        let mut folded = loop {
+        let (mut folded, loan) = loop {
+            let loan = self.borrow_for_pages(gateway, &base, steps).await;
             match self.fold_and_load(gateway, &base, steps).await {
-                Ok(Some(folded)) => break folded,
+                Ok(Some(folded)) => break (folded, loan),
                 Ok(None) => {}
                 Err(unreadable) => tracing::debug!(disk = %base.meta.disk, "write-back waits: {unreadable}"),
             }
+            drop(loan);
             // A later writer may have freed what this session still names. Then this ends the session.
             drop(self.writer.confirm());
             self.rt.sleep(timeouts::WRITE_BACK_RETRY).await;
@@ -204,18 +223,31 @@ impl Session {
                 matches!(step.op.action(), Some(Action::DeleteSnapshot { .. } | Action::Release { .. }))
             })
             || steps.iter().any(|step| matches!(step.op, Op::Zero { .. }));
-        let changes = [&folded.data[..], &folded.inode[..]].concat();
+        let page_bytes: usize = folded.inode.iter().map(|change| change.weight()).sum();
+        let changes = [folded.data.clone(), std::mem::take(&mut folded.inode)].concat();
+        (folded.pages, folded.directories) = Default::default();
+        let lender = loan.as_ref().map(|_| &gateway.budget.for_pages);
         let stagings = self.state().stagings().clone();
         let terms = Terms {
             stagings: &stagings,
             space: if frees { Space::Reserve } else { Space::Normal },
             leisure,
             is_in_round,
-            urgency: &|| self.state().urgency(),
+            urgency: &|| match self.state().urgency() {
+                Urgency::Nobody if lender.is_some_and(|it| it.has_borrowers_waiting()) => Urgency::Somebody,
+                urgency => urgency,
+            },
             on_progress: &|progress| self.change(|state| state.note_progress(progress)),
         };
         let confirmed_view = async || self.confirmed_view(&gateway.peers).await;
-        if gateway.objects.store(&changes, &terms, confirmed_view).await.is_ok() {
+        let storing = gateway.objects.store(&changes, &terms, confirmed_view);
+        let outcome = match lender {
+            Some(lender) => Box::pin(turns.take(&self.rt, lender, storing)).await?,
+            None => storing.await,
+        };
+        drop((changes, loan));
+        if outcome.is_ok() {
+            gateway.checkpoint_bytes.update(|total| total + page_bytes as u64);
             self.change(DiskState::note_stored);
             return Some(folded);
         }

@@ -5,26 +5,18 @@
 //! needs, and each try at write-back fetches all of it, a few disks at a time.
 
 use bytes::Bytes;
-use kelpie_env::race;
 use kelpie_inode::{Folded, Op, Step};
 use kelpie_types::BLOCK_SIZE;
 
-use crate::budget::Loan;
+use crate::loans::{Loan, Turns};
 use crate::ownership::inherit::absent_blocks;
 use crate::session::Session;
 use crate::state::data_bytes;
 use crate::state::dirty::{DirtyMap, Run};
 use crate::{Gateway, timeouts};
 
-const DOUBLINGS_MAX: u32 = 7;
 /// After finding no room, it waits for this many times [`timeouts::WRITE_BACK_RETRY`], unless there is a new record, which may free some.
 const RESTS: u32 = 16;
-
-/// A session's tries at writing its shed tail back.
-#[derive(Default)]
-pub(crate) struct Turns {
-    lost: u32,
-}
 
 pub(crate) fn shed(step: &mut Step) {
     if let Op::Write { serial, block } = step.op {
@@ -83,14 +75,14 @@ impl Session {
             self.rt.sleep(timeouts::WRITE_BACK_RETRY).await;
         }
         let bytes = self.state().share().shed();
-        gateway.budget.lend(bytes).await
+        gateway.budget.for_tails.lend(bytes).await
     }
 
     /// Gives `store` the `steps` with their bodies. It may wait for holders without end, and others need the memory.
     pub(crate) async fn store_in_turn(
         &self,
         gateway: &Gateway,
-        turns: &mut Turns,
+        turns: &Turns,
         steps: &[Step],
         store: impl AsyncFnOnce(&[Step]) -> Option<Folded>,
     ) -> Option<Folded> {
@@ -105,14 +97,6 @@ impl Session {
             gateway.budget.note_loan_outcome(folded.is_none());
             folded
         };
-        let giving_way = async {
-            self.rt.sleep(timeouts::LOAN_TURN * (1 << turns.lost)).await;
-            while !gateway.budget.has_borrowers_waiting() {
-                self.rt.sleep(timeouts::WRITE_BACK_RETRY).await;
-            }
-            turns.lost = (turns.lost + 1).min(DOUBLINGS_MAX);
-            None
-        };
-        race(work, giving_way).await
+        turns.take(&self.rt, &gateway.budget.for_tails, work).await.flatten()
     }
 }

@@ -70,7 +70,6 @@ impl Memory {
             self.overdraft += cost;
         }
         self.share.take(cost);
-        self.share.set_rewriting(self.surcharges.rewriting());
         cost
     }
 
@@ -88,7 +87,6 @@ impl Memory {
         let held = std::mem::take(&mut self.covered) + std::mem::take(&mut self.inherited);
         self.share.set_shed(0);
         self.share.give_back(held + self.surcharges.settle(through));
-        self.share.set_rewriting(self.surcharges.rewriting());
     }
 
     /// What it holds beyond the [`weight`] of the tail and of withheld writes.

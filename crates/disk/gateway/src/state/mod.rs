@@ -51,7 +51,7 @@ pub(crate) use shortage::AMPLE_SPACE;
 use shortage::Shortage;
 pub(crate) use staged::PackedStagings;
 use staged::StagedWrites;
-pub(crate) use surcharge::whole_slots_trimmed;
+pub(crate) use surcharge::{rewriting_cost, whole_slots_trimmed};
 use tail::Tail;
 
 use crate::budget::Share;

@@ -36,10 +36,6 @@ pub(super) struct Surcharges {
     edited: Set<Slot>,
     /// What pages have cost since the last checkpoint began, the free ones included.
     page_bytes: u64,
-    /// The newest record that has the inode stored.
-    stored_at: Position,
-    /// The record that pays for rewriting the pages that earlier checkpoints patched, and what it owes for that.
-    rewriting: (Position, u64),
 }
 
 impl Surcharges {
@@ -51,17 +47,11 @@ impl Surcharges {
                 let edits = split_by_page(blocks).map(|blocks| self.edit(&step.op, blocks, inode, cache));
                 edits.sum::<u64>() + SLOT_COST * whole_slots_trimmed(step)
             }
-            // The pages that earlier checkpoints have patched are rewritten now. Those that are edited after
-            // this will be again.
-            (_, Some(action)) if action.takes_snapshot() || *action == Action::StoreInode => {
-                let is_first = std::mem::replace(&mut self.stored_at, step.position) <= base.through;
-                let patched = if is_first { COPIES_OF_A_PAGE * base.meta.inode.rewrite_bytes() } else { 0 };
+            // The pages that are edited after this are rewritten again. For those that earlier checkpoints have patched,
+            // the checkpoint takes a loan.
+            (_, Some(action)) if action.stores_inode() => {
                 let root = if std::mem::take(&mut self.edited).is_empty() { 0 } else { ROOT_COST };
-                let cost = self.pay_for_pages(patched + root);
-                if is_first {
-                    self.rewriting = (step.position, cost.min(patched));
-                }
-                cost
+                self.pay_for_pages(root)
             }
             _ => 0,
         };
@@ -79,19 +69,11 @@ impl Surcharges {
         self.owed.iter().map(|(_, cost)| cost).sum()
     }
 
-    /// The part of [`Self::owed`] that comes in one lump, and isn't for the tail's own records.
-    pub fn rewriting(&self) -> u64 {
-        self.rewriting.1
-    }
-
     /// Gives the sum for the records up to `through`, which is no longer owed.
     pub fn settle(&mut self, through: Position) -> u64 {
         let count = self.owed.partition_point(|&(position, _)| position <= through);
         let sum = self.owed.drain(..count).map(|(_, cost)| cost).sum();
         self.owed.shrink_to_fit();
-        if self.rewriting.0 <= through {
-            self.rewriting.1 = 0;
-        }
         sum
     }
 
@@ -115,6 +97,13 @@ impl Surcharges {
         self.page_bytes += bytes;
         self.page_bytes.saturating_sub(FREE_PAGE_BYTES).min(bytes)
     }
+}
+
+/// What it takes to fold these records, beyond their surcharges: any that stores the inode rewrites every page that earlier
+/// checkpoints have patched. It comes in one lump, and for all of a node's disks at once if they are in a group.
+pub(crate) fn rewriting_cost(base: &Base, steps: &[Step]) -> u64 {
+    let stores = steps.iter().any(|step| step.op.action().is_some_and(Action::stores_inode));
+    if stores { COPIES_OF_A_PAGE * base.meta.inode.rewrite_bytes() } else { 0 }
 }
 
 /// How many slots' worth of blocks the record trims.

@@ -56,6 +56,13 @@ impl YieldBudget {
     }
 }
 
+impl Action {
+    /// Whether its fold turns the live inode's patches into pages.
+    pub fn stores_inode(&self) -> bool {
+        self.takes_snapshot() || matches!(self, Self::Flattened | Self::StoreInode)
+    }
+}
+
 struct Folder<'a, P> {
     meta: Meta,
     nodes: Nodes<'a, P>,
@@ -135,8 +142,7 @@ impl<'a, P: Pages> Folder<'a, P> {
         const SNAPSHOTS_PER_BLOCK: usize = 32;
         let action = step.op.action();
         let ends_live_inode = action.is_some_and(Action::ends_live_inode);
-        let stores = action
-            .is_some_and(|it| it.takes_snapshot() || matches!(it, Action::Flattened | Action::StoreInode));
+        let stores = action.is_some_and(Action::stores_inode);
         let freezes = matches!(action, Some(Action::Freeze | Action::Salvaged { .. }));
         if ends_live_inode || stores || freezes {
             self.close().await;

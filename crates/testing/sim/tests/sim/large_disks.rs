@@ -6,6 +6,7 @@ use kelpie_peers::Kind;
 use kelpie_sim::{Cluster, Guest, Layout};
 
 use crate::confirming::calls;
+use crate::groups::{group_of, send};
 use crate::rig::*;
 
 async fn create_huge(cluster: &Cluster) -> Guest {
@@ -55,5 +56,40 @@ fn audits_skip_a_disk_until_it_changes() {
         assert!(leaked().await > 0, "there is nothing for the audits to find");
         cluster.sleep(secs(120)).await;
         assert_eq!(leaked().await, 0);
+    });
+}
+
+/// Bug 4246. Each disk has put off rewriting 4 MiB of pages, and the node has 32 MiB for dirty data.
+#[test]
+fn a_group_of_large_disks_takes_none_of_the_guests_memory_and_holds_up_no_write() {
+    const DISKS: [&str; 8] = ["a", "b", "c", "d", "e", "f", "g", "h"];
+    Cluster::simulate(0, Layout { cache_size: 64 << 20, ..Layout::of(3) }, async |cluster| {
+        let (server, mut guests) = (cluster.server(0), Vec::new());
+        for disk in DISKS {
+            execute(&cluster, disk, DiskCommand::Create { size: 1 << 40 }).await;
+            guests.push(server.open(disk).await.unwrap());
+        }
+        let metrics = async || server.call(async |node| node.metrics().await).await.unwrap();
+        let write_to_all =
+            async |page: u64| join_all(guests.iter().map(|it| write_block(it, page << 29, 1))).await;
+        for page in 0..1000 {
+            write_to_all(page).await;
+            cluster.sleep(secs(1) / 200).await;
+        }
+        let (before, group) = (metrics().await, group_of(&cluster, &DISKS, "s").await);
+        assert_eq!(send(&cluster, 1, group).await, Some(Ok(())));
+        for page in 0..200 {
+            let dirty = metrics().await.dirty_bytes;
+            assert!(dirty <= 32 << 20, "{dirty} bytes count as dirty");
+            write_to_all(page).await;
+            cluster.sleep(secs(1) / 200).await;
+        }
+        let after = metrics().await;
+        assert!(
+            after.checkpoint_bytes - before.checkpoint_bytes > 30 << 20,
+            "the pages weren't put off, or stored"
+        );
+        assert_eq!(after.throttled_writes, before.throttled_writes);
+        assert_eq!(read_number(&open(&cluster, "h@s").await, 999 << 29).await, 1);
     });
 }
