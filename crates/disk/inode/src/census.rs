@@ -2,13 +2,13 @@
 
 use std::collections::BTreeMap;
 
-use kelpie_types::{BlockMask, ObjectId, Pin, Position, Set, Slot};
+use kelpie_types::{BlockMask, ObjectId, Pin, Position, Slot};
 
 use crate::ancestry::Witness;
 use crate::checkpoint::is_snapshot_list;
 use crate::fold::YieldBudget;
 use crate::page::page_of;
-use crate::{Child, Inode, Layer, Meta, Pages, Region, Span, Unreadable};
+use crate::{Child, Inode, Layer, Meta, PageIndex, Pages, Region, Span, Unreadable};
 
 /// An object that may have something to free, among the writes in `span`.
 #[derive(Clone, Copy, Debug)]
@@ -213,41 +213,14 @@ impl<P: Pages> Census<'_, P> {
 
     /// Every object that the inodes name in a region, this disk's or not, with the highest version needed of each.
     pub async fn named(&self, region: &Region) -> Result<BTreeMap<ObjectId, Position>, Unreadable> {
-        let lists = self.meta.snapshot_lists.iter().map(|list| list.id(self.meta.disk));
-        let mut named: BTreeMap<_, _> =
-            lists.filter(|_| region.has_start()).map(|id| (id, id.birth)).collect();
-        let mut budget = YieldBudget::default();
-        let (mut walked, mut pages) = (Set::default(), Vec::new());
-        let snapshots = self.meta.snapshots.iter().filter_map(|snapshot| snapshot.root);
-        // The live inode comes last. What its patches hide in a page is needed only if a snapshot has that page.
-        for (root, is_live) in
-            snapshots.map(|root| (root, false)).chain(self.meta.inode.root.map(|it| (it, true)))
-        {
-            named.extend(region.has_start().then_some((root, root.birth)));
-            let is_due = |it: &&Child| region.has(it.id.slot) && walked.insert(it.id);
-            for directory in self.pages.root(root).await?.children().iter().filter(is_due) {
-                named.insert(directory.id, directory.id.birth);
-                for page in self.pages.directory(directory).await?.children() {
-                    let is_patched = is_live && self.meta.inode.patch(page.id.slot).is_some();
-                    pages.extend(
-                        (named.insert(page.id, page.id.birth).is_none() && !is_patched).then_some(*page),
-                    );
-                }
-                budget.spend(32).await;
-            }
+        let (mut index, mut named, mut from) =
+            (PageIndex::new(region.clone()), BTreeMap::new(), Slot::FIRST_PAGE);
+        index.update(self.meta, self.pages).await?;
+        while let Some(number) = index.number_from(from) {
+            index.name_objects(number, &mut named, self.pages).await?;
+            from = Slot(number.0 + 1);
         }
-        let mut name = |layer: Layer| {
-            let version = named.entry(layer.object).or_default();
-            *version = layer.version.max(*version);
-        };
-        for page in pages {
-            self.pages.page(&page).await?.layers().for_each(&mut name);
-            budget.spend(64).await;
-        }
-        for patch in self.meta.inode.patches.iter().filter(|patch| region.has(patch.number())) {
-            self.meta.inode.page(self.pages, patch.number()).await?.layers().for_each(&mut name);
-            budget.spend(64).await;
-        }
+        index.name_nodes(&mut named).await;
         Ok(named)
     }
 

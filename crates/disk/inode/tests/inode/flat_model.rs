@@ -51,6 +51,7 @@ fn play(
     let (mut head, mut tail, mut position) = (base.clone(), Vec::<Step>::new(), Position::ZERO);
     let mut frozen: BTreeMap<Position, Image> = BTreeMap::new();
     let (mut checkpoints, mut needs_audit) = (Vec::new(), false);
+    let mut index = PageIndex::new(Region::ALL);
     for event in events.iter().chain([&Event::Checkpoint]) {
         let (op, body) = match event.clone() {
             Event::Write(blocks) => {
@@ -121,6 +122,7 @@ fn play(
                     assert!(image == frozen[&snapshot.position], "a snapshot differs");
                 }
                 store.assert_no_garbage(&base, position);
+                store.assert_pins_come_in_pieces(&mut index, &base, position);
                 continue;
             }
         };

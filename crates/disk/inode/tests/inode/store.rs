@@ -120,6 +120,30 @@ impl Store {
         }
     }
 
+    /// Bug 4247. The `index` is of an earlier checkpoint.
+    pub fn assert_pins_come_in_pieces(&self, index: &mut PageIndex, meta: &Meta, as_of: Position) {
+        const PINS_MAX: usize = 4;
+        let (census, mut nodes) = (Census { meta, as_of, pages: self }, BTreeMap::new());
+        run(index.update(meta, self)).unwrap();
+        run(index.name_nodes(&mut nodes));
+        let named = run(census.named(&Region::ALL)).unwrap();
+        let (pages, mut data): (Vec<_>, Vec<_>) = named.into_keys().partition(|it| it.slot.is_inode());
+        assert!(nodes.into_keys().eq(pages), "an index that was updated differs from a new one");
+        data.sort_by_key(|object| object.slot);
+        let mut rest = &data[..];
+        while !rest.is_empty() {
+            let piece = run(index.pins_on_first(rest, PINS_MAX, self)).unwrap();
+            assert!(piece.len() == 1 || piece.iter().map(|it| it.by_all.len()).sum::<usize>() <= PINS_MAX);
+            rest = &rest[piece.len()..];
+            for Pinned { object, by_all, by_live } in piece {
+                let (live, snapshots) =
+                    ([meta.inode.clone()], meta.snapshots.iter().map(|it| Inode::stored(it.root)));
+                assert_eq!(run(census.pins_on(object, snapshots.chain(live.clone()))), Ok(by_all));
+                assert_eq!(run(census.pins_on(object, live.into_iter())), Ok(by_live));
+            }
+        }
+    }
+
     pub fn assert_no_garbage(&self, meta: &Meta, as_of: Position) {
         let named = run(Census { meta, as_of, pages: self }.named(&kelpie_inode::Region::ALL)).unwrap();
         let is_own = |object: &&ObjectId| object.disk == meta.disk;

@@ -258,7 +258,7 @@ impl Checker {
         if faulty.is_empty() {
             return Ok(());
         }
-        let inventory = self.inventories.inventory(*disk, region).await?;
+        let inventory = self.inventories.inventory_of(*disk, region, faulty.keys()).await?;
         if !inventory.is_whole {
             return Ok(());
         }

@@ -7,17 +7,18 @@ use std::time::Duration;
 
 use futures::{StreamExt, TryStreamExt, stream};
 use kelpie_epoch::State;
-use kelpie_gateway::Settle;
 use kelpie_holder::{Inspection, Loss, Needed, Remains, Unsure};
-use kelpie_inode::{Census, Checkpoint, Inode, Meta, Pages, Region, Suspect, Unreadable};
+use kelpie_inode::{Census, Checkpoint, Inode, Meta, Pages, Pinned, Region, Unreadable, page_of};
 use kelpie_node_api::Error;
 use kelpie_types::{DiskId, ObjectId, Pin, Position, Slot, codec};
 
+use crate::durability::walk::{Basis, Walk};
 use crate::wiring::context::Context;
 
 pub(crate) const OBJECTS_AT_ONCE: usize = 16;
 const JUDGEMENT_TIMEOUT: Duration = Duration::from_secs(5);
-const WRITE_BACK_TIMEOUT: Duration = Duration::from_secs(20);
+/// A node checks four regions at once, so each has this part of the bound on pins.
+const PINS_DIVISOR: usize = 4;
 
 /// Objects, and the highest version that is needed of each.
 pub(crate) type Named = BTreeMap<ObjectId, Position>;
@@ -66,34 +67,16 @@ pub(crate) async fn needed_of(
     Ok(Needed { object, live, snapshots: census.pins_on(object, snapshots).await?, is_dirty })
 }
 
-/// What is needed of those `own` objects that a snapshot has more of than the live disk. The lost records may have
-/// deleted that snapshot, which frees blocks and leaves no other sign.
-async fn pins_beyond_live(
-    census: &Census<'_, impl Pages>,
-    own: Named,
-) -> Result<BTreeMap<ObjectId, Vec<Pin>>, Unreadable> {
-    let mut found = BTreeMap::new();
-    for (object, pins) in pins_on_all(census, own).await? {
-        if pins != census.pins_on(object, [census.meta.inode.clone()].into_iter()).await? {
-            found.insert(object, pins);
-        }
-        kelpie_env::yield_now().await;
-    }
-    Ok(found)
+/// Whether a block that the checkpoint names must still be there. One that is behind also names blocks that the tail has
+/// rightly replaced.
+fn can_show_outrun(basis: &Basis) -> bool {
+    !basis.is_behind || basis.meta.branches.was_salvaged
 }
 
-async fn pins_on_all(
-    census: &Census<'_, impl Pages>,
-    named: Named,
-) -> Result<BTreeMap<ObjectId, Vec<Pin>>, Unreadable> {
-    let (own, inherited): (Vec<_>, Vec<_>) = named.into_keys().partition(|it| it.disk == census.meta.disk);
-    let (proofs, _) = census.judge(&Vec::from_iter(own.into_iter().map(Suspect::whole)), usize::MAX).await?;
-    let mut pins: BTreeMap<_, _> = proofs.into_iter().map(|proof| (proof.object, proof.pins)).collect();
-    for object in inherited {
-        pins.insert(object, census.pins_on(object, census.meta.readable_inodes()).await?);
-        kelpie_env::yield_now().await;
-    }
-    Ok(pins)
+fn in_page_order(objects: impl IntoIterator<Item = ObjectId>) -> Vec<ObjectId> {
+    let mut objects = Vec::from_iter(objects);
+    objects.sort_unstable_by_key(|&object| (page_of(object.slot), object));
+    objects
 }
 
 /// Whether the disk may name [outrun](Inventories::outrun) objects. A clone whose own log has never gone back may have
@@ -151,29 +134,34 @@ impl Inventories {
 
     /// What the disk's inodes name in a region, once write-back has caught up with this moment, or has had its time.
     pub async fn inventory(&self, disk: DiskId, region: &Region) -> Result<Inventory, Error> {
-        let (mut unreadable, mut due) = (None, None);
-        let give_up = self.cx.rt().now() + WRITE_BACK_TIMEOUT;
-        loop {
-            let mut description =
-                self.cx.gateway.describe(disk, Settle::IfPossible, self.cx.deadline()).await?;
-            let (as_of, due) = (description.settled, *due.get_or_insert(description.pending));
-            // The root is the checkpoint's, and the one that was rolled back to may be named nowhere.
-            let is_behind = as_of < due.max(description.meta.rolled_back);
-            if is_behind && self.cx.rt().now() < give_up {
-                continue;
-            }
-            let dirty_slots = std::mem::take(&mut description.dirty_slots);
-            let has_clones = description.meta.snapshots.iter().any(|snapshot| !snapshot.holds.is_empty());
-            let meta = description.stored().without_deleted_snapshots();
-            let (named, is_whole) =
-                match (Census { meta: &meta, as_of, pages: &*self.cx.gateway }).named(region).await {
-                    Ok(named) => (named, true),
-                    // A newer checkpoint may have freed it, but then it isn't named a second time.
-                    Err(page) if unreadable.replace(page.0) != Some(page.0) => continue,
-                    Err(page) => (Named::from([(page.0, page.0.birth)]), false),
-                };
-            return Ok(Inventory { meta, has_clones, as_of, named, is_whole, is_behind, dirty_slots });
-        }
+        self.inventory_of_pages(disk, region, |_| true).await
+    }
+
+    /// The same, but it speaks only for these objects and the inodes' own, and reads no more pages than that takes.
+    pub async fn inventory_of(
+        &self,
+        disk: DiskId,
+        region: &Region,
+        objects: impl Iterator<Item = &ObjectId>,
+    ) -> Result<Inventory, Error> {
+        let numbers =
+            BTreeSet::from_iter(objects.filter(|it| !it.slot.is_inode()).map(|it| page_of(it.slot)));
+        self.inventory_of_pages(disk, region, |number| numbers.contains(&number)).await
+    }
+
+    async fn inventory_of_pages(
+        &self,
+        disk: DiskId,
+        region: &Region,
+        is_wanted: impl Fn(Slot) -> bool,
+    ) -> Result<Inventory, Error> {
+        let mut walk = Walk::begin(&self.cx, disk, region).await?;
+        let (named, is_whole) = match walk.named(is_wanted).await? {
+            Ok(named) => (named, true),
+            Err(Unreadable(page)) => (Named::from([(page, page.birth)]), false),
+        };
+        let Basis { meta, has_clones, as_of, is_behind, dirty_slots } = walk.basis;
+        Ok(Inventory { meta, has_clones, as_of, named, is_whole, is_behind, dirty_slots })
     }
 
     /// The objects from before a branch in which records that were lost have replaced or freed blocks that the disk
@@ -184,49 +172,74 @@ impl Inventories {
         region: &Region,
         search: Search,
     ) -> Result<Vec<ObjectId>, Error> {
-        let mut found = None;
-        // The disk is live, so they count only if its inodes still name the same blocks afterwards.
-        loop {
-            let Inventory { mut meta, as_of, mut named, is_whole, is_behind, .. } =
-                self.inventory(disk, region).await?;
-            // Taken out, since a census says nothing of the objects that a branch keeps.
-            let branches = std::mem::take(&mut meta.branches);
-            // The last checkpoint also names blocks that the tail has rightly replaced.
-            if !is_whole || (is_behind && !branches.was_salvaged) {
+        let mut walk = Walk::begin(&self.cx, disk, region).await?;
+        let Some(mut named) = walk.named(|_| true).await?.ok().filter(|_| can_show_outrun(&walk.basis))
+        else {
+            return Ok(Vec::new());
+        };
+        let meta = &walk.basis.meta;
+        named.retain(|&object, _| {
+            // Only its holders can tell what is needed of an object that a lost write has been promoted into.
+            let is_promoted_into = || meta.lost_writes.iter().any(|it| it.promoted_into(object).is_some());
+            // An ancestor's block is freed too, once lost records have overwritten it in its last reader.
+            !object.slot.is_inode()
+                && (object.disk != disk || (meta.branches.predates_last(object) && !is_promoted_into()))
+        });
+        let mut unlikely = Named::new();
+        if search == Search::Likely {
+            if !meta.snapshots.is_empty() {
+                unlikely = named.clone();
+            }
+            named = self.likely_outrun(disk, named).await;
+            unlikely.retain(|object, _| object.disk == disk && !named.contains_key(object));
+        }
+        let due = in_page_order(named.into_keys().chain(unlikely.keys().copied()));
+        let (mut rest, mut outrun) = (&due[..], Vec::new());
+        let pins_max = (self.cx.rt().bounds().pins / PINS_DIVISOR).max(1);
+        while !rest.is_empty() {
+            let Ok(mut suspects) = walk.pins_on_first(&mut rest, pins_max).await? else {
                 return Ok(Vec::new());
-            }
-            named.retain(|&object, _| {
-                // An ancestor's block is freed too, once lost records have overwritten it in its last reader.
-                let is_suspect = object.disk != disk || branches.predates_last(object);
-                is_suspect
-                    && !object.slot.is_inode()
-                    && found.as_ref().is_none_or(|found: &BTreeMap<_, _>| found.contains_key(&object))
-            });
-            let mut unlikely = Named::new();
-            if search == Search::Likely {
-                if !meta.snapshots.is_empty() {
-                    unlikely = named.clone();
-                }
-                named = self.likely_outrun(disk, named).await;
-                unlikely.retain(|object, _| object.disk == disk && !named.contains_key(object));
-            }
-            let census = Census { meta: &meta, as_of, pages: &*self.cx.gateway };
-            let Ok(mut pins) = pins_on_all(&census, named).await else { continue };
-            let Ok(of_snapshots) = pins_beyond_live(&census, unlikely).await else { continue };
-            pins.extend(of_snapshots);
-            if pins.is_empty() || found.as_ref() == Some(&pins) {
-                return Ok(pins.into_keys().collect());
-            }
-            let looks = stream::iter(pins).map(async |(object, pins)| {
+            };
+            // The lost records may have deleted a snapshot, which frees blocks and leaves no other sign.
+            suspects.retain(|it| !unlikely.contains_key(&it.object) || it.by_all != it.by_live);
+            let Some(found) = self.outrun_among(&mut walk, suspects, search).await? else {
+                return Ok(Vec::new());
+            };
+            outrun.extend(found);
+        }
+        outrun.sort_unstable();
+        Ok(outrun)
+    }
+
+    /// The disk is live, so they count only if its inodes still name the same blocks afterwards. `None` if those can't tell.
+    async fn outrun_among(
+        &self,
+        walk: &mut Walk<'_>,
+        mut suspects: Vec<Pinned>,
+        search: Search,
+    ) -> Result<Option<Vec<ObjectId>>, Error> {
+        let mut outrun = Vec::new();
+        while can_show_outrun(&walk.basis) {
+            let looks = stream::iter(suspects).map(async |Pinned { object, by_all: pins, .. }| {
                 let is_outrun = match search {
                     Search::Check => self.cx.gateway.objects().is_outrun(object, &pins).await,
                     _ => self.cx.gateway.objects().is_surely_outrun(object, &pins).await,
                 };
                 Ok::<_, Error>(is_outrun.ok_or(Error::Unavailable)?.then_some((object, pins)))
             });
-            let outrun: Vec<_> = looks.buffer_unordered(OBJECTS_AT_ONCE).try_collect().await?;
-            found = Some(outrun.into_iter().flatten().collect());
+            let found: Vec<_> = looks.buffer_unordered(OBJECTS_AT_ONCE).try_collect().await?;
+            let found: BTreeMap<_, _> = found.into_iter().flatten().collect();
+            if found.is_empty() {
+                return Ok(Some(outrun));
+            }
+            walk.catch_up().await?;
+            let objects = in_page_order(found.keys().copied());
+            let Ok(later) = walk.pins_on_first(&mut &objects[..], usize::MAX).await? else { break };
+            let unchanged: Vec<_>;
+            (unchanged, suspects) = later.into_iter().partition(|it| it.by_all == found[&it.object]);
+            outrun.extend(unchanged.into_iter().map(|it| it.object));
         }
+        Ok(None)
     }
 
     /// The disk's own objects that are seen to have later writes, and those of ancestors with a deleted snapshot.
@@ -277,7 +290,8 @@ impl Inventories {
         objects.retain(|object| !object.slot.is_inode());
         // A newer checkpoint may free a page meanwhile. One that is lost leaves the inventory short.
         while !objects.is_empty()
-            && let inventory @ Inventory { is_whole: true, .. } = self.inventory(disk, region).await?
+            && let inventory @ Inventory { is_whole: true, .. } =
+                self.inventory_of(disk, region, objects.iter()).await?
         {
             let census = Census { meta: &inventory.meta, as_of: inventory.as_of, pages: &*self.cx.gateway };
             let view = self.cx.peers.view();
@@ -323,7 +337,7 @@ impl Inventories {
     ) -> Result<(), Error> {
         if !faulty.is_empty()
             && let Inventory { named, is_whole: true, is_behind: false, .. } =
-                self.inventory(disk, region).await?
+                self.inventory_of(disk, region, faulty.keys()).await?
         {
             faulty.retain(|object, _| named.contains_key(object));
         }

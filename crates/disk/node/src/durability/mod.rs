@@ -10,3 +10,4 @@ pub(crate) mod reclaim;
 pub(crate) mod scrub;
 pub(crate) mod stakes;
 pub(crate) mod survey;
+mod walk;

@@ -194,8 +194,7 @@ impl Surveyor {
         }
     }
 
-    /// It goes a region at a time. A walk starts again whenever a checkpoint frees a page that it was about to read,
-    /// so one of a large and busy disk might never end.
+    /// It goes a region at a time, so that its memory doesn't grow with the disk.
     async fn judge_disk(&self, disk: DiskId) -> Result<Verdict, Error> {
         let (mut verdict, mut next) = (Verdict::Sound, Some(Region::FIRST));
         while let Some(region) = next {

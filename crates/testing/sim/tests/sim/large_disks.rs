@@ -1,7 +1,10 @@
 //! Work that grows with a disk stays out of its guest's way, and isn't repeated while the disk is idle.
 
+use std::cell::Cell;
+
 use futures::future::join_all;
-use kelpie_node_api::{Control, DiskCommand};
+use kelpie_env::race;
+use kelpie_node_api::{CheckOptions, Control, DiskCommand};
 use kelpie_peers::Kind;
 use kelpie_sim::{Cluster, Guest, Layout};
 
@@ -91,5 +94,61 @@ fn a_group_of_large_disks_takes_none_of_the_guests_memory_and_holds_up_no_write(
         );
         assert_eq!(after.throttled_writes, before.throttled_writes);
         assert_eq!(read_number(&open(&cluster, "h@s").await, 999 << 29).await, 1);
+    });
+}
+
+/// Bug 4245. The snapshots' pages are more than the inode cache holds, and the node that walks them is far away. Each
+/// burst has the live inode stored anew, and in the second half a schedule also deletes the oldest snapshot.
+#[test]
+fn a_busy_disk_with_hundreds_of_snapshots_is_checked_and_surveyed_about_as_soon_as_an_idle_one() {
+    const PAGES: u64 = 16;
+    const SNAPSHOTS: u64 = 240;
+    Cluster::simulate(0, Layout::of(5), async |cluster| {
+        execute(&cluster, "disk", DiskCommand::Create { size: PAGES << 29 }).await;
+        let guest = cluster.server(1).open("disk").await.unwrap();
+        write_slots(&guest, PAGES * 128, 1).await;
+        for nth in 0..SNAPSHOTS {
+            join_all((0..PAGES).map(|page| write_block(&guest, page << 29, 2))).await;
+            snapshot(&cluster, "disk", &format!("s{nth}")).await;
+        }
+        drop(guest);
+        cluster.sleep(QUIET).await;
+        cluster.machine(0).set_extra_latency(secs(1) / 100);
+        let check = async || {
+            // By then a busy disk's live inode has pages that no snapshot keeps.
+            cluster.sleep(2 * QUIET).await;
+            let (began, options) = (cluster.rt().now(), CheckOptions { quick: true, ..CheckOptions::PLAIN });
+            let report =
+                cluster.server(0).call(async move |node| node.check_disk("disk", options).await).await;
+            let report = report.unwrap().unwrap();
+            assert!(report.objects > 200 * PAGES && report.findings.is_empty(), "{report:?}");
+            cluster.rt().now() - began
+        };
+        let oldest = Cell::new(0);
+        let bursts = async |deletes: bool| {
+            let guest = cluster.server(1).open("disk").await.unwrap();
+            loop {
+                join_all((0..PAGES * 128).step_by(7).map(|slot| write_block(&guest, slot * SLOT, 3))).await;
+                if deletes {
+                    let snapshot = format!("s{}", oldest.replace(oldest.get() + 1));
+                    cluster
+                        .server(1)
+                        .execute("disk", DiskCommand::DeleteSnapshot { snapshot })
+                        .await
+                        .unwrap();
+                }
+                cluster.sleep(secs(3)).await;
+            }
+        };
+        let idle = check().await;
+        let busy = cluster.rt().timeout(2 * QUIET + 2 * idle, race(check(), bursts(false))).await;
+        assert!(busy.is_ok(), "an idle disk took {idle:?}, and a busy one over twice that");
+        let expiring = cluster.rt().timeout(RECOVERY, race(check(), bursts(true))).await;
+        assert!(expiring.is_ok(), "a disk whose snapshots expire is never checked");
+
+        cluster.nodes().for_each(|node| cluster.machine(node).power_cut());
+        cluster.nodes().for_each(|node| cluster.start(node));
+        cluster.sleep(secs(3)).await;
+        race(async { drop(cluster.until_healthy(RECOVERY).await) }, async { _ = bursts(false).await }).await;
     });
 }
