@@ -44,6 +44,8 @@ pub enum Rule {
     DropSurplusUnconfirmed,
     /// A copy lets another be dropped without having read its own blocks.
     ConfirmUnread,
+    /// A copy that is behind calls a damaged block lost if the others lack it, though they may have replaced it.
+    JudgeLaggingCopies,
     /// A copy is dropped once it has been moved to another drive, though it has grown meanwhile.
     MoveDropsGrownCopy,
     /// Write-back replaces blocks that a snapshot needs.

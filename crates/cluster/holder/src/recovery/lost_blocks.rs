@@ -9,11 +9,12 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use futures::future::join_all;
 use kelpie_drives::Finding;
+use kelpie_env::sabotage::{Rule, broken};
 use kelpie_epoch::State;
 use kelpie_peers::Call;
-use kelpie_types::{NodeId, ObjectId, Position};
+use kelpie_types::{Coverage, NodeId, ObjectId, Position};
 
-use crate::messages::LacksBlocks;
+use crate::messages::{Inspect, LacksBlocks};
 use crate::policies::BACKGROUND;
 use crate::{Auditor, Holder, NEAR_NODES};
 
@@ -96,10 +97,31 @@ impl Holder {
         };
         // This node is among them. The likely ones come first, to spare the rest.
         let near = view.first_up(object.partition(), NEAR_NODES).into_vec();
+        let oldest = blocks.iter().map(|&(_, position)| position).min()?;
+        // Only a home is ever given the writes that it has missed.
+        if view.homes(object.partition()).contains(&self.peers.me()) && !broken(Rule::JudgeLaggingCopies) {
+            self.has_all_writes_since(object, oldest, &near).await?.then_some(())?;
+        }
         let far = view.members.iter().filter(|it| it.state == State::Up && !near.contains(&it.id));
         for nodes in [&near, &far.map(|member| member.id).collect()] {
             (!join_all(nodes.iter().map(lacks)).await.contains(&false)).then_some(())?;
         }
         Some(Proof { blocks, finding })
+    }
+
+    /// If it lacks a later write that one of these nodes has, that may have replaced the damaged block, and then they
+    /// rightly lack it.
+    async fn has_all_writes_since(
+        &self,
+        object: ObjectId,
+        since: Position,
+        nodes: &[NodeId],
+    ) -> Option<bool> {
+        let looks = join_all(nodes.iter().map(|&node| self.peers.call(node, Inspect::look_up(object)))).await;
+        let (mut theirs, own) = (Coverage::default(), self.store.info(object)?.coverage);
+        for look in looks {
+            look.ok()?.held().for_each(|copy| theirs.merge(&copy.coverage));
+        }
+        Some(theirs.without(&own).spans().iter().all(|&(_, to)| to <= since))
     }
 }

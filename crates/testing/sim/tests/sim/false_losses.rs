@@ -1,6 +1,6 @@
 //! Nothing is called lost that isn't needed, or that merely can't be looked at.
 
-use kelpie_node_api::{ClusterCommand, Control};
+use kelpie_node_api::{CheckOptions, ClusterCommand, Control};
 use kelpie_peers::Kind;
 use kelpie_sim::{Cluster, Layout};
 
@@ -146,5 +146,30 @@ fn a_block_that_only_two_patches_together_can_serve_is_not_called_lost() {
         cluster.nodes().map(drive).for_each(|it| it.mend());
         administer(&cluster, ClusterCommand::RecoveryRate { rate: None }).await;
         cluster.until_healthy(RECOVERY).await;
+    });
+}
+
+/// Bug 4248. Recovery is paused, as if it had much else to do.
+#[test]
+pub fn damage_in_a_block_that_was_replaced_while_its_holder_was_away_is_not_called_a_loss() {
+    Cluster::simulate(1, Layout::of(5), async |cluster| {
+        create(&cluster, "disk", 0).await.write(0, [1, 2].map(block).concat()).await.unwrap();
+        cluster.sleep(2 * QUIET).await;
+        let away = locate(&cluster, "disk").await.1[0];
+        administer(&cluster, ClusterCommand::RecoveryRate { rate: Some(0) }).await;
+        cluster.machine(away).kill();
+        rot_block(&cluster, away, 2);
+        // It reads its store for damage when it starts.
+        cluster.machine(away).drive().remove_file("change-times");
+        write_block(&open(&cluster, "disk").await, BLOCK as u64, 3).await;
+        cluster.sleep(secs(20)).await;
+        cluster.start(away);
+        cluster.sleep(secs(10)).await;
+        cluster.server(away).call(async |node| node.check_disk("disk", CheckOptions::PLAIN).await).await;
+        let said = problems_during(&cluster, 60).await;
+        assert!(said.contains("damaged blocks") && !said.contains("no node has intact"), "{said}");
+        administer(&cluster, ClusterCommand::RecoveryRate { rate: None }).await;
+        cluster.until_healthy(RECOVERY).await;
+        expect_three_copies(&cluster, "disk").await;
     });
 }

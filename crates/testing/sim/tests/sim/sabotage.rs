@@ -236,6 +236,12 @@ fn move_drops_grown_copy() {
 }
 
 #[test]
+fn judge_lagging_copies() {
+    let script = crate::false_losses::damage_in_a_block_that_was_replaced_while_its_holder_was_away_is_not_called_a_loss;
+    script_catches(Rule::JudgeLaggingCopies, "no node has intact", script);
+}
+
+#[test]
 fn confirm_unread() {
     use crate::returning::{Retry, blank, drives_return, hosts_return, rot};
     let mut is_any_lost = false;
