@@ -174,6 +174,7 @@ Each has the problem, the options and their figures, what was chosen, and what w
 | [where-the-time-goes](where-the-time-goes.md) | the main job beside its limits, and what its requests and its repair wait for |
 | [models](models.md), [simulator](simulator.md), [audit](audit.md), [fuzzing](fuzzing.md) | each check, and the bugs that it found |
 | [random-restores](random-restores.md) | the simulator's restores, drills and strays |
+| [families](families.md) | every feature that shares blocks in one seed, against a model of each block |
 | [quicker-ci](quicker-ci.md) | where CI's time goes |
 
 ## Bugs

@@ -1,0 +1,32 @@
+# Families: every feature that shares blocks, in one seed
+
+## The problem
+
+Outside tests of 0.4.0 found four bugs where two features meet, each of which had passed alone: [a group and a clone](bugs/4240-pending-snapshot-loses-inherited-blocks.md), [a flatten and a bill](bugs/4241-flattened-clone-is-never-billed.md), [a rollback and a bill](bugs/4242-rollback-bills-blocks-twice.md), and [a mirror and growth](bugs/4243-mirror-keeps-data-beyond-its-end.md).
+The one random test of families had four seeds, and no groups, flattens, mirrors or trash. The swarm has most of those, but knows nothing of bills or of what is stored.
+
+## What was built
+
+`kelpie-sim --families` is a schedule of its own, so that no other seed's changes. One operator gives 90 commands to a family of up to five striped disks. The model has every block, with the write or flatten that stored it.
+
+| Check | How |
+|---|---|
+| Nothing is freed too soon | There is no block cache, and each block is read just before its inode gives it up, and at every audit. A freed block never comes back, so that sees any wrong free of a block that could be read. |
+| All else is freed | What the holders use must come down to the blocks that can be read, with an allowance for inodes and maps. At the end the cluster must be empty. |
+| Each exact bill | It equals the model's, which sorts the disks by descent and gives each block to the first that reads it. |
+
+A group's maker is slowed, and its disks are written and written back while their snapshots are pending. `check --repair` brings freeing on at those moments. Nodes restart between commands, and some seeds have a power cut.
+
+## What failed
+
+- **Even weights found too little.** With the fixes taken out, bug 4240 showed in one of 20 seeds, and bug 4242 in none. That takes three snapshots of one object, a rollback to the middle one, its deletion and a write, and commands were spread over five disks. Now each seed favours some commands, the next is likely to be for the same disk, most snapshots follow a write, and half of the rollbacks delete their snapshot.
+- **The first allowance forgot the stores' own maps,** and two of 64 seeds were a block or two over.
+- **A power cut of three nodes** waits for `confirm-voter`, so only larger clusters get one.
+
+RATES
+
+## What it doesn't cover
+
+- A leak of fewer blocks than the allowance, which is 12 and six for each inode, shows only if it outlives the family.
+- Commands come one at a time, but for writes beside a group, and no fault strikes during one. The swarm does that.
+- After a power cut, a slot with four old objects is merged, which copies blocks that the model can't name. So such a seed rolls no disk back more than twice.
