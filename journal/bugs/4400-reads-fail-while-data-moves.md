@@ -28,3 +28,4 @@ A read of data that has yet to move still asks its three holders first, which is
 ## Tests
 
 `reads_of_data_that_has_yet_to_move_wait_for_no_silent_host` and `a_partition_that_has_been_found_is_not_searched_for_again`, in the simulator's `searches.rs`.
+Without the fix, the first had a read wait 4.6 s, and the second made 1,280 calls, where 340 are allowed.

@@ -17,3 +17,4 @@ That of [bug 4400](4400-reads-fail-while-data-moves.md). The search goes on besi
 ## Tests
 
 `a_read_is_pieced_together_without_waiting_for_the_only_whole_copy`, in the simulator's `searches.rs`.
+Without the fix, that read took 6.0 s.

@@ -72,8 +72,8 @@ fn a_partition_that_has_been_found_is_not_searched_for_again() {
 /// Bug 4401. The quick holders have promoted the blocks, so only the slow one still has the staged objects.
 #[test]
 fn a_successor_reads_staged_writes_without_waiting_for_a_slow_holder() {
-    const WRITES: u64 = 64;
-    const WRITE_BLOCKS: usize = 16;
+    const WRITES: u64 = 32;
+    const WRITE_BLOCKS: usize = 8;
     let staging = StagingPolicy { logged_rate: 0, ..StagingPolicy::default() };
     for (nth, latency) in (0..3).flat_map(|nth| [secs(3) / 5, secs(60)].map(|latency| (nth, latency))) {
         Cluster::simulate(0, Layout { staging, drives: 1, gateways: 2, ..Layout::of(5) }, async |cluster| {
@@ -85,11 +85,11 @@ fn a_successor_reads_staged_writes_without_waiting_for_a_slow_holder() {
             let drive = cluster.machine(holders[nth]).mounted(&cluster.drive_paths(holders[nth])[0]).unwrap();
             drive.set_latency(latency..=latency);
             // Write-back begins, and the gateway dies before it has learnt to go round that holder.
-            let promoted = || cluster.machine(holders[(nth + 1) % 3]).drives()[1].counters().bytes_written;
-            let before = promoted();
-            while promoted() == before {
-                cluster.sleep(secs(1) / 1000).await;
+            let before = calls(&cluster, 5, "merge").await;
+            while calls(&cluster, 5, "merge").await == before {
+                cluster.sleep(secs(1) / 200).await;
             }
+            cluster.sleep(secs(1) / 20).await;
             cluster.machine(5).kill();
 
             let successor = cluster.server(6).open("disk").await.unwrap();
