@@ -12,6 +12,8 @@ pub enum Rule {
     CommitOnTwo,
     /// A keeper answers before its fsync.
     SkipLogSync,
+    /// A keeper takes whatever passes its checksums, whichever lap's stamps it has, as one of 0.4.0 does.
+    IgnoreStamps,
     /// A holder answers write-back and staged writes before any of their fsyncs.
     SkipStoreSync,
     /// A store leaves out just this one.
@@ -52,6 +54,14 @@ pub enum Rule {
     IgnoreHolds,
     /// A deleted snapshot's blocks are freed once its own clones can't read them, whatever their clones can.
     IgnoreClonesOfClones,
+    /// A group's snapshot keeps nothing of its disk's ancestors while it is pending.
+    IgnorePendingSnapshots,
+    /// A clone can't be billed without its parent's checkpoint, even once it has let that parent go.
+    AskReleasedParents,
+    /// A bill compares each version of an object only with the one before it.
+    CompareOnlyNeighbours,
+    /// A mirror shrinks on trust that its sender has zeroed what is cut off.
+    TrustShrinkingSenders,
     /// A checkpoint writes a whole range of the inode from a stale image.
     StaleInodeRange,
     /// Overlapping requests don't wait for each other.

@@ -11,9 +11,11 @@ pub enum Kind {
     Runs,
     Fleet,
     Restores,
+    Laps,
     Drivers,
     Groups,
     Gateways,
+    Families,
 }
 
 impl Kind {
@@ -29,10 +31,12 @@ pub const SWEEP: &[(Kind, u64)] = &[
     (Kind::Fill, 256),
     (Kind::Restores, 256),
     (Kind::Fleet, 128),
+    (Kind::Laps, 128),
     (Kind::Chores, 256),
     (Kind::Resumes, 128),
     (Kind::Drivers, 128),
     (Kind::Groups, 64),
     (Kind::Gateways, 96),
+    (Kind::Families, 64),
     (Kind::Plain, 5376),
 ];

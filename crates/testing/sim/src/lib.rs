@@ -6,9 +6,11 @@
 
 mod cluster;
 mod connection;
+mod families;
 mod guest;
 mod judge;
 mod kinds;
+mod laps;
 mod logging;
 mod restores;
 pub mod storm;
@@ -16,8 +18,10 @@ mod swarm;
 
 pub use cluster::{Cluster, Layout, Member, STEADY_BUSY_SHARE, Server};
 pub use connection::{Connection, follow_to_its_thread};
+pub use families::{FamilyTally, run_seed_with_families};
 pub use guest::Guest;
 pub use kinds::{Kind, SWEEP};
+pub use laps::run_seed_with_laps;
 pub use logging::print_logs;
 pub use restores::{Tally, run_seed_with_restores};
 pub use swarm::{

@@ -83,6 +83,11 @@ struct Additions {
     /// Instead, restore whole clusters to backups, drill them, and have the other histories' files turn up.
     #[arg(long)]
     restores: bool,
+    // Finds stale sectors that pass for records. Off because a plain seed writes too little to go round a keeper's files.
+    // Turn it on after a change to `wal`. See `journal/bugs/4200-torn-frame-revives-an-old-lap.md`.
+    /// Instead, cut the power again and again while keepers write over earlier laps, with blocks that share a CRC-32C.
+    #[arg(long)]
+    laps: bool,
     // Finds faults in what only drivers ask for. Off so that a plain seed keeps its schedule. Turn it on after a change
     // to how disks are made or deleted. See `journal/drivers-api.md`.
     /// Also clone disks that are in use, label snapshots, and delete disks while their snapshots stay.
@@ -98,11 +103,18 @@ struct Additions {
     /// Add two to five gateway-only nodes, any number of which may be emptied or rolled back. Log devices die too.
     #[arg(long)]
     gateways: bool,
+    // Finds blocks that are freed too soon, kept for good or billed wrongly where two features meet. Off because it is a
+    // schedule of its own; the sweep has some seeds with it. Turn it on after a change to snapshots, clones, freeing or
+    // bills. See `journal/families.md`.
+    /// Instead, grow a family of disks by every command that shares blocks, and check what is stored and billed.
+    #[arg(long)]
+    families: bool,
 }
 
 impl Additions {
     fn kind(self) -> Kind {
-        let Self { fill, chores, resumes, runs, fleet, restores, drivers, groups, gateways } = self;
+        let Self { fill, chores, resumes, runs, fleet, restores, laps, drivers, groups, gateways, families } =
+            self;
         let flags = [
             (fill, Kind::Fill),
             (chores, Kind::Chores),
@@ -110,9 +122,11 @@ impl Additions {
             (runs, Kind::Runs),
             (fleet, Kind::Fleet),
             (restores, Kind::Restores),
+            (laps, Kind::Laps),
             (drivers, Kind::Drivers),
             (groups, Kind::Groups),
             (gateways, Kind::Gateways),
+            (families, Kind::Families),
         ];
         flags.into_iter().find_map(|(is_given, kind)| is_given.then_some(kind)).unwrap_or(Kind::Plain)
     }
