@@ -22,6 +22,7 @@ Each has the problem, the options and their figures, what was chosen, and what w
 | [capped-drive](capped-drive.md) | a budget for hedges of long reads, and what else was tried for a drive at its limit |
 | [shared-trouble](shared-trouble.md) | forgetting an outage of all hosts, without a storm of hedges under overload |
 | [hedging-and-delay](hedging-and-delay.md) | how many keepers to ask, and when to write back |
+| [first-good-copy](first-good-copy.md) | how a read searches without waiting for a silent host |
 | [stopped-logs](stopped-logs.md) | a log that can't be replayed stops one disk |
 
 | Objects and snapshots | |
@@ -96,6 +97,7 @@ Each has the problem, the options and their figures, what was chosen, and what w
 | [store-layout](store-layout.md), [keeper-file](keeper-file.md) | what is on the drive |
 | [log-device](log-device.md) | a node whose data folder fails goes on as a gateway |
 | [many-drives](many-drives.md) | a store for each drive, against a node for each; telling a busy drive from a hung one |
+| [busy-or-hung](busy-or-hung.md) | one rule for telling a queue from a hang, for a drive and for its node |
 | [bad-reads](bad-reads.md) | one bad read proves nothing |
 | [slow-writes](slow-writes.md) | each step of the slowest writes, their limit and the rig's share; logging a journal's commits |
 | [last-timings](last-timings.md) | 0.4.0 beside 0.3.0, and the commands that users wait for |

@@ -100,7 +100,7 @@ impl Gateway {
         let missing = || self.objects.missing(versions(pages.iter().copied()), &[]);
         let store = async {
             // No writer need be confirmed, since nothing that is stored here replaces anything.
-            match self.objects.store(&changes, &terms, async || self.peers.view()).await {
+            match self.objects.store(&changes, &terms, async || self.peers.view(), async || ()).await {
                 Ok(()) => BTreeMap::new(),
                 Err(_) => missing().await,
             }

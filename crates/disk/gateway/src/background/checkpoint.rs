@@ -184,7 +184,7 @@ impl Session {
     ) -> Option<Loan<'a>> {
         let bytes = Some(rewriting_cost(base, steps)).filter(|&bytes| bytes >= PAGE_LOAN_MIN)?;
         // A disk whose keepers are away can store nothing, and mustn't keep others waiting for that.
-        self.confirmed_view(&gateway.peers).await;
+        self.until_confirmed().await;
         Some(gateway.budget.for_pages.lend(bytes).await)
     }
 
@@ -240,7 +240,8 @@ impl Session {
             on_progress: &|progress| self.change(|state| state.note_progress(progress)),
         };
         let confirmed_view = async || self.confirmed_view(&gateway.peers).await;
-        let storing = gateway.objects.store(&changes, &terms, confirmed_view);
+        let storing =
+            gateway.objects.store(&changes, &terms, confirmed_view, async || self.until_confirmed().await);
         let outcome = match lender {
             Some(lender) => Box::pin(turns.take(&self.rt, lender, storing)).await?,
             None => storing.await,
