@@ -2,7 +2,7 @@
 
 One file for each: how it showed, its cause, its fix and what that cost, and the tests that show it. Bugs 1 to 86 were known at 6fbfada, and are numbered worst first. The others were found since, and their numbers have gaps.
 
-Each bug that isn't fixed is among the [known issues](../../docs/known-issues.md), and unless it says otherwise has a test that is expected to fail: search for `Known issue: bug`.
+Each bug that isn't fixed is among the [known issues](../../README.md#known-issues), and unless it says otherwise has a test that is expected to fail: search for `Known issue: bug`.
 [The leads](../leads.md) are suspicions that nobody has yet shown or ruled out.
 
 <!-- scripts/known-issues writes this list. -->
@@ -831,6 +831,15 @@ Each bug that isn't fixed is among the [known issues](../../docs/known-issues.md
 | [4207](4207-idle-log-device-dies-under-health-ok.md) | health stays `ok` for over 20 s after an idle node's log device dies or hangs | fixed |
 | [4208](4208-removed-drive-takes-a-copy.md) | `drive remove` can take a copy away with a drained drive | fixed |
 | [4209](4209-three-drives-destroy-one-last-write.md) | if three drives each destroy the same last write in a power cut, the disk goes on without it | **open** |
+| [4240](4240-pending-snapshot-loses-inherited-blocks.md) | a group's snapshot of a clone loses the blocks that it inherited | fixed |
+| [4241](4241-flattened-clone-is-never-billed.md) | an imported or flattened disk is never measured once its parent has gone | fixed |
+| [4242](4242-rollback-bills-blocks-twice.md) | after a rollback, blocks that snapshots share are billed twice | fixed |
+| [4243](4243-mirror-keeps-data-beyond-its-end.md) | a mirror that shrinks keeps its data unbilled, and has it again once it grows | fixed |
+| [4244](4244-accept-loss-drops-a-block-map.md) | `accept-loss` throws away the last copy of a block map | fixed |
+| [4245](4245-busy-disk-is-never-checked.md) | a busy disk with hundreds of snapshots is never checked or surveyed | fixed |
+| [4246](4246-group-takes-the-guests-memory.md) | one snapshot of a host's large disks takes its node far beyond its memory, and stalls its guests | fixed |
+| [4247](4247-check-keeps-every-pin.md) | after a power cut, `check` and the survey take memory for every version that snapshots keep | fixed |
+| [4248](4248-lagging-copy-reports-a-loss.md) | a damaged copy that is behind reports a loss, though its block has only been replaced | fixed |
 | [4280](4280-tool-carries-on-over-a-salvage.md) | a tool's connection outlasts an `accept-loss` that lost its writes, and an import has a hole | fixed |
 | [4281](4281-saved-write-is-given-up-for-lack-of-room.md) | a write that a restore undid is given up with no fence, if there is no room to save it again | fixed |
 | [4282](4282-hiccups-keep-a-host-down.md) | a host on probation that hiccups now and then stays down, and goes out | fixed |
