@@ -119,11 +119,37 @@ async fn read_hard(cluster: &Cluster, guest: &Guest, depth: u64) {
     };
     let writer = async {
         loop {
-            guest.write(SLOTS * SLOT + anywhere(), block(2)).await.unwrap();
+            // Readers can starve it, which is another matter than whether the drive is blamed.
+            let _ = guest.write(SLOTS * SLOT + anywhere(), block(2)).await;
             cluster.sleep(Duration::from_millis(20)).await;
         }
     };
     race(async { drop(join_all((0..depth).map(reader)).await) }, writer).await
+}
+
+/// Bugs 4205 and 4206.
+#[test]
+fn drives_that_are_busy_with_reads_are_not_taken_for_hung() {
+    for drives in 0..=2 {
+        with_a_full_disk(drives, async |cluster, guest| {
+            for machine in cluster.nodes().map(|node| cluster.machine(node)) {
+                let paths = cluster.layout.drive_paths();
+                let mounted = paths.iter().map(|path| machine.mounted(path).unwrap());
+                mounted
+                    .chain((drives == 0).then(|| machine.drive()))
+                    .for_each(|it| it.set_operation_rate(100));
+            }
+            let watch = async {
+                for _ in 0..120 {
+                    cluster.sleep(Duration::from_millis(500)).await;
+                    let problems = status(cluster).await.problems;
+                    let is_blame = |it: &String| it.contains("stalled") || it.contains("overdue");
+                    assert!(!problems.iter().any(is_blame), "{drives} drives: {problems:?}");
+                }
+            };
+            race(watch, read_hard(cluster, guest, 200 * drives.max(1) as u64)).await;
+        });
+    }
 }
 
 #[test]
@@ -142,4 +168,37 @@ fn a_drive_that_holds_one_sync_is_stalled_however_much_else_it_ends() {
             race(until(cluster, secs(20), "blamed", is_blamed), read_hard(cluster, guest, 2)).await;
         });
     }
+}
+
+#[test]
+fn a_node_whose_drive_has_all_but_stopped_is_marked_down() {
+    for drives in 0..=1 {
+        Cluster::simulate(0, Layout { drives, cache_size: 1 << 20, ..Layout::of(4) }, async |cluster| {
+            let guest = create(&cluster, "disk", 0).await;
+            stores(&cluster).iter().for_each(|drive| drive.set_operation_rate(8));
+            let writes = async {
+                loop {
+                    let offset = cluster.random().below(SLOTS * SLOT / BLOCK as u64) * BLOCK as u64;
+                    write_block(&guest, offset, 1).await;
+                    cluster.sleep(Duration::from_millis(20)).await;
+                }
+            };
+            race(until(&cluster, secs(60), "down", |it| it.nodes[VICTIM].state != NodeState::Up), writes)
+                .await;
+        });
+    }
+}
+
+#[test]
+fn a_last_drive_that_pauses_for_seven_seconds_costs_no_epoch() {
+    Cluster::simulate(0, Layout { drives: 1, ..Layout::of(4) }, async |cluster| {
+        let epoch = status(&cluster).await.epoch;
+        for _ in 0..24 {
+            stores(&cluster).iter().for_each(Drive::freeze);
+            cluster.sleep(secs(7)).await;
+            stores(&cluster).iter().for_each(Drive::mend);
+            cluster.sleep(Duration::from_millis(8300)).await;
+        }
+        assert_eq!(status(&cluster).await.epoch, epoch);
+    });
 }
