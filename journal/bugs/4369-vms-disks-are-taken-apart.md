@@ -12,9 +12,13 @@ A socket's owner is `proxmox-100`, and a device's is recorded as `device:proxmox
 
 ## Fix
 
-Disks are first grouped as before, so that an ordinary VM keeps its share among runners of two releases. Groups that have an owner in common, with or without `device:`, are then joined. They aren't if that would give over 64 disks, since those would be taken one by one. So no disks that were taken together are taken apart.
+Disks are first grouped as before. Groups that have an owner in common, with or without `device:`, are then joined. They aren't if that would give over 64 disks, since those would be taken one by one. So no disks that were taken together are taken apart.
+
+At first a VM's share went by its new key. An outside test of that fix, by a model, ran one runner of each release with `--share`, and 3 of 24 disks, or 5 of 12 of Cinder's, got no backup. Now each disk has the share that 0.4.0 gave it, and a runner takes every VM of which it has a disk (`a_disk_is_in_the_share_that_release_0_4_0_gave_it`).
 
 ## Cost
+
+Such a VM may be taken by two runners, which is safe, and is then counted by both.
 
 By reading: the runs that a joined VM's parts had before aren't of the whole VM, so most of them stay for as long as the schedule's longest rule.
 

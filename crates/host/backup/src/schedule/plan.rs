@@ -103,11 +103,18 @@ impl Known {
     }
 }
 
-/// As [`vms::group`], without the mirrors.
-pub fn group(disks: &[DiskSummary], known: &BTreeMap<u64, Known>) -> (BTreeMap<String, Vm>, Vec<String>) {
+/// As [`vms::group`], without the mirrors, and only those VMs that have a disk whose share `is_own`.
+pub fn group(
+    disks: &[DiskSummary],
+    known: &BTreeMap<u64, Known>,
+    is_own: impl Fn(&str) -> bool,
+) -> (BTreeMap<String, Vm>, Vec<String>) {
     let disks = disks.iter().map(|disk| (disk, known.get(&disk.id)));
     let disks = disks.filter(|(_, known)| !known.is_some_and(|it| it.is_mirror));
-    vms::group(&Vec::from_iter(disks.map(|(disk, known)| (disk, known.and_then(|it| it.owner.as_ref())))))
+    let disks = Vec::from_iter(disks.map(|(disk, known)| (disk, known.and_then(|it| it.owner.as_ref()))));
+    let ((mut vms, too_large), shares) = (vms::group(&disks), vms::share_keys(&disks));
+    vms.retain(|_, vm| vm.disks.iter().any(|it| is_own(&shares[&it.id])));
+    (vms, too_large)
 }
 
 pub fn hash(text: &str) -> u64 {

@@ -34,7 +34,7 @@ const NODE_HEAD_START: Duration = Duration::from_millis(250);
 /// A runner is late by a random share of this part of the period, so that it mostly finds another's runs done.
 const LAG_PART: u64 = 8;
 
-/// Which VMs are this runner's: those whose hashes leave `index` when divided by `count`.
+/// Which VMs are this runner's: those with a disk whose share's hash leaves `index` when divided by `count`.
 #[derive(Clone, Copy, Debug)]
 pub struct Share {
     pub index: u64,
@@ -247,22 +247,20 @@ impl<'a> Runner<'a> {
         };
         tracked.owed_since.replace(disks.iter().map(|it| (it.id, since(it.id, it.created))).collect());
         tracked.known.borrow_mut().retain(|id, _| tracked.owed_since.borrow().contains_key(id));
-        let (vms, too_large) = plan::group(&disks, &tracked.known.borrow());
+        let is_own = |key: &str| hash(&format!("share {key}")) % self.share.count == self.share.index;
+        let (vms, too_large) = plan::group(&disks, &tracked.known.borrow(), is_own);
         complaints.extend(
             too_large
                 .iter()
                 .map(|key| format!("over {GROUP_SIZE_MAX} disks have {key}, so each is taken alone")),
         );
         let mut earlier = tracked.vms.take().unwrap_or_default();
-        let own = vms
-            .into_iter()
-            .filter(|(key, _)| hash(&format!("share {key}")) % self.share.count == self.share.index);
         let turn = |(key, vm): (String, Vm)| {
             let turn = earlier.remove(&key).filter(|it| it.vm == vm);
             let turn = turn.unwrap_or_else(|| Turn::new(vm, hash(&format!("{} {key}", schedule.id))).into());
             (key, turn)
         };
-        tracked.vms.replace(Some(own.map(turn).collect()));
+        tracked.vms.replace(Some(vms.into_iter().map(turn).collect()));
         Ok(complaints)
     }
 

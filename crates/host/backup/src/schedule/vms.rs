@@ -67,8 +67,28 @@ impl Owner {
 }
 
 /// Each VM, by a key that stays while its disks do. It also gives the keys of those that are too large to be taken together.
-/// Runners of different releases must agree on an ordinary VM's key, since their shares go by it.
 pub fn group(disks: &[(&DiskSummary, Option<&Owner>)]) -> (BTreeMap<String, Vm>, Vec<String>) {
+    let mut vms = by_label_or_owner(disks);
+    join_by_owners(&mut vms);
+    take_apart_if_too_large(vms)
+}
+
+/// For each disk, what says whose share it is in. It is its VM's key as release 0.4.0 had it, or runners of two releases
+/// would each leave some disks to the other. A runner takes every VM of which it has a disk.
+pub fn share_keys(disks: &[(&DiskSummary, Option<&Owner>)]) -> BTreeMap<u64, String> {
+    let of_cinder = device_owner(Some(CINDER_OWNER));
+    let (servers, cinder) = (format!("{of_cinder}:"), Owner::Vm(of_cinder));
+    let is_server = |owner: &Owner| match owner {
+        Owner::Vm(owner) => owner.starts_with(&servers),
+        Owner::SomeServerAt(_) => true,
+    };
+    let disks =
+        disks.iter().map(|&(disk, owner)| (disk, owner.map(|it| if is_server(it) { &cinder } else { it })));
+    let (vms, _) = take_apart_if_too_large(by_label_or_owner(&Vec::from_iter(disks)));
+    vms.into_iter().flat_map(|(key, vm)| vm.disks.into_iter().map(move |it| (it.id, key.clone()))).collect()
+}
+
+fn by_label_or_owner(disks: &[(&DiskSummary, Option<&Owner>)]) -> BTreeMap<String, Vm> {
     let label = |disk: &DiskSummary| disk.labels.get(VM_LABEL).filter(|it| !it.is_empty()).cloned();
     let labels_of_owners: BTreeMap<_, _> =
         disks.iter().filter_map(|&(disk, owner)| owner.zip(label(disk))).collect();
@@ -82,7 +102,10 @@ pub fn group(disks: &[(&DiskSummary, Option<&Owner>)]) -> (BTreeMap<String, Vm>,
         let member = Member { name: disk.name.clone(), id: disk.id, owner: owner.cloned() };
         vms.entry(key).or_default().disks.push(member);
     }
-    join_by_owners(&mut vms);
+    vms
+}
+
+fn take_apart_if_too_large(mut vms: BTreeMap<String, Vm>) -> (BTreeMap<String, Vm>, Vec<String>) {
     let (too_large, members): (Vec<_>, Vec<_>) =
         vms.extract_if(.., |_, vm| vm.disks.len() > GROUP_SIZE_MAX).unzip();
     vms.extend(
@@ -169,6 +192,21 @@ mod tests {
             ("mapped2", "device", "n0", ""),
         ]);
         assert_eq!(found, ["a, b, c, d", "mapped1", "mapped2", "tpm, root"]);
+    }
+
+    #[test]
+    fn a_disk_is_in_the_share_that_release_0_4_0_gave_it() {
+        let vm = |owner: &str| Owner::Vm(owner.into());
+        let owners = [
+            vm("proxmox-1"),
+            vm("device:proxmox-1"),
+            vm("device:cinder:a"),
+            Owner::SomeServerAt("n0".into()),
+        ];
+        let disks = [0, 1, 2, 3].map(|id| DiskSummary { id, ..DiskSummary::default() });
+        let keys = share_keys(&Vec::from_iter(disks.iter().zip(owners.iter().map(Some))));
+        let expected = ["proxmox-1", "device:proxmox-1", "device:cinder", "device:cinder"];
+        assert_eq!(Vec::from_iter(keys.into_values()), expected.map(|it| format!("the owner {it}")));
     }
 
     #[test]
