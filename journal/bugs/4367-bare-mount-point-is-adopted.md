@@ -24,7 +24,9 @@ A schedule begins a store only for a run, and only if no schedule with that URL,
 
 The first try didn't look for that snapshot's record. An existing test, which gives a new disk a snapshot with an old one's name, was then refused.
 
-A `create` by hand of a new disk still lets schedules go on in an empty store. That is the manual's way to say that it was emptied on purpose.
+An outside test of that fix, by a model, showed that `create NAME@SNAP` of any disk still began a store there, and schedules followed. It now asks the schedules first, if its token may.
+
+A `create` by hand of a disk that has no `backup-...` snapshot still lets schedules go on in an empty store. That is the manual's way to say that it was emptied on purpose.
 
 ## Cost
 

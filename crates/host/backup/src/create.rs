@@ -24,6 +24,7 @@ use crate::format::{
     Source, count_blocks,
 };
 use crate::inspection::Inspection;
+use crate::schedule::check_store;
 use crate::{PACKS_AT_ONCE, Progress, Repository, SMALL_FILES_AT_ONCE, digest, directory};
 
 #[derive(Serialize)]
@@ -92,6 +93,14 @@ impl<'a> Creation<'a> {
         check_name(name)?;
         self.snapshot.map(check_name).transpose()?;
         let (disk, _) = Disk::find(client, self.disk, &self.has_snapshot).await?;
+        // Such a backup has no snapshot of its own to tell it of a missing mount, and would lead schedules there too.
+        if self.snapshot.is_some() {
+            match Box::pin(check_store(self.repository, client)).await {
+                // A token with a prefix can't list the schedules, and a node of 0.3.0 has none.
+                Ok(_) | Err(Error::Cluster(_)) => {}
+                Err(error) => return Err(error),
+            }
+        }
         Box::pin(self.back_up(&disk, name, is_full)).await
     }
 

@@ -70,7 +70,7 @@ pub enum Error {
     MirrorLostMap(String),
     #[error(
         "a schedule has used {url}, but nothing is there now; mount it, or if it was emptied on purpose, back any disk \
-         up there with `kelpie backup create`"
+         up there with `kelpie backup create`, naming no snapshot"
     )]
     ScheduleLostStore { url: String },
     #[error(

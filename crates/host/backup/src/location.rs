@@ -41,7 +41,6 @@ pub struct Location {
     pub bucket: Option<Bucket>,
 }
 
-#[derive(PartialEq)]
 enum Place {
     Directory(PathBuf),
     Bucket(String, Path),
@@ -52,13 +51,19 @@ pub fn check_url(text: &str) -> Result {
     parse_url(text).map(drop)
 }
 
-/// Whether two URLs are spellings of one store's.
-pub fn is_one_place((one, other): (&str, &str)) -> bool {
-    let resolve = |url| match parse_url(url).ok()? {
-        Place::Directory(path) => Some(Place::Directory(path.canonicalize().unwrap_or(path))),
-        bucket => Some(bucket),
-    };
-    one == other || resolve(one).is_some_and(|it| Some(it) == resolve(other))
+/// Whether the URL is a spelling of that store's.
+pub fn is_one_place(url: &str, store: &Location) -> bool {
+    match parse_url(url) {
+        Ok(Place::Directory(path)) => {
+            store.directory.is_some() && path.canonicalize().ok() == store.directory
+        }
+        Ok(Place::Bucket(bucket, prefix)) => bucket_url(&bucket, &prefix) == store.url,
+        Err(_) => false,
+    }
+}
+
+fn bucket_url(bucket: &str, prefix: &Path) -> String {
+    format!("s3://{bucket}/{prefix}").trim_end_matches('/').to_owned()
 }
 
 fn parse_url(text: &str) -> Result<Place> {
@@ -149,7 +154,7 @@ impl Location {
             options = options.with_allow_http(endpoint.scheme() == "http");
             builder = builder.with_endpoint(endpoint.as_str());
         }
-        let url = format!("s3://{bucket}/{prefix}").trim_end_matches('/').to_owned();
+        let url = bucket_url(bucket, &prefix);
         match builder.with_client_options(options).build() {
             Ok(store) => Ok(Self {
                 store: Arc::new(PrefixStore::new(store.clone(), prefix.clone())),

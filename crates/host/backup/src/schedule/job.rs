@@ -38,12 +38,12 @@ pub struct Job<'a> {
 
 /// Makes sure that the store is the one that schedules have used at this URL, or that they have used none yet. It says
 /// whether it is new, and marks nothing: a bare mount point that has been marked passes for the store from then on.
-pub async fn check_store(repository: &Repository, client: &Client, schedule: &Schedule) -> Result<bool> {
+pub async fn check_store(repository: &Repository, client: &Client) -> Result<bool> {
     if !repository.looks_new().await? {
         return Ok(false);
     }
     let has_this_store =
-        |it: &Schedule| it.to.as_deref().zip(schedule.to.as_deref()).is_some_and(is_one_place);
+        |it: &Schedule| it.to.as_deref().is_some_and(|to| is_one_place(to, &repository.location));
     for other in client.schedules().await?.schedules.iter().filter(|it| has_this_store(it)) {
         let filter = SnapshotFilter { limit: Some(1), ..snapshots_of(other) };
         if !client.find_snapshots(&filter).await?.is_empty() {
@@ -80,7 +80,7 @@ impl Job<'_> {
             None => None,
         };
         if let Some(repository) = &repository
-            && check_store(repository, self.client, self.schedule).await?
+            && check_store(repository, self.client).await?
         {
             repository.begin().await?;
         }

@@ -12,6 +12,7 @@ mod runner;
 mod runs;
 mod vms;
 
+pub(crate) use job::check_store;
 pub use runner::{Health, Runner, Share};
 
 use kelpie_client::Client;

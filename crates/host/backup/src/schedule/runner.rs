@@ -214,7 +214,7 @@ impl<'a> Runner<'a> {
             Some(Ok(None)) => {
                 return Ok(vec!["its store is not among this runner's, so it is left to another".into()]);
             }
-            Some(Ok(Some(it))) => check_store(&it, client, schedule).await.map(|_| Some(it)),
+            Some(Ok(Some(it))) => check_store(&it, client).await.map(|_| Some(it)),
             Some(Err(error)) => Err(error),
         };
         tracked.is_store_down.set(repository.is_err());

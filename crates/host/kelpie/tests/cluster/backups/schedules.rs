@@ -229,6 +229,8 @@ fn no_schedule_begins_a_store_in_the_place_of_anothers() {
     drop(runner);
 
     cluster.shell("mv backups away");
+    cluster.run("snapshot create a@named");
+    cluster.try_run(&format!("backup create a@named --to {url}")).exits(1).says("a schedule has used");
     add("silver", &format!("{url}/"));
     cluster.run("disk create b --size 1M --label plan=silver");
     let _runner = Runner::start(&cluster, "two", "");
