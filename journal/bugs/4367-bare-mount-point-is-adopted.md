@@ -26,6 +26,8 @@ The first try didn't look for that snapshot's record. An existing test, which gi
 
 An outside test of that fix, by a model, showed that `create NAME@SNAP` of any disk still began a store there, and schedules followed. It now asks the schedules first, if its token may.
 
+It also showed a needless refusal, if only 0.4.0 had backed a disk up to a new store and all of that was pruned. So a prune now writes the disk's file too. If 0.4.0 also did the prune, the refusal is left, with its way out.
+
 A `create` by hand of a disk that has no `backup-...` snapshot still lets schedules go on in an empty store. That is the manual's way to say that it was emptied on purpose.
 
 ## Cost

@@ -9,7 +9,7 @@ use futures::{StreamExt, TryFutureExt, TryStreamExt, stream};
 
 use crate::chain::{Plan, Wanted};
 use crate::error::{Error, Result};
-use crate::format::{File, Id, Increment, Index, Pack, Runs, count_blocks};
+use crate::format::{DiskKey, File, Id, Increment, Index, Pack, Runs, count_blocks};
 use crate::survey::{State, Survey};
 use crate::{Key, PACKS_AT_ONCE, Repository, SMALL_FILES_AT_ONCE, directory};
 
@@ -191,6 +191,10 @@ impl Repository {
             self.delete(&File::Increment(id)).await?;
         }
         for entry in garbage.entries.get(&id).into_iter().flatten() {
+            if let File::Entry(DiskKey::Id(disk), _) = entry {
+                // Release 0.4.0 wrote none, and this may be the disk's last trace. A full store must still be freed.
+                let _ = self.enter([File::Seen(disk.clone())]).await;
+            }
             self.delete(entry).await?;
             if let File::Entry(disk, _) = entry.clone() {
                 self.in_directory(move |root| directory::tidy(root, &disk)).await?;

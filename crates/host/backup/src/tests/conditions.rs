@@ -9,6 +9,7 @@ use super::disk::{MemoryDisk, Truth, restore};
 use super::overlaps::back_up;
 use super::store::{Faults, all_files, connect};
 use super::{named, prune};
+use crate::disks::Snapshots;
 use crate::error::Error;
 use crate::format::{File, Id, Increment, Index, spare_name};
 
@@ -68,6 +69,8 @@ async fn a_store_that_another_disk_has_begun_does_not_pass_for_this_disks() {
     assert!(matches!(old.back_up(&bare, "tuesday", false).await, Err(Error::StoreLooksNew { .. })));
 
     // Its own store still knows it once all of its backups have gone, and the error's way out works.
+    // That holds though 0.4.0 made them, and so left no such file.
+    mounted.delete(&File::Seen(old.identity())).await.unwrap();
     prune(&mounted, named(&["monday"]), true).await.unwrap();
     old.back_up(&mounted, "tuesday", false).await.unwrap();
     old.state.borrow_mut().snapshots.clear();
