@@ -27,6 +27,7 @@ So since 0.4.0 such a guest gets no second part [without `--managed`](../restore
 **A node in a container** can't see its clients, so it can't know that a VM is still running, and keep the disk for it. But since Linux 6.9 the inode of `SO_PEERPIDFD` tells processes apart in any namespace.
 So the node notes the last one that opened the disk. If another opens it before that one has said that it is done, the first is refused from then on (`sockets/turns.rs`). Its VM must be restarted, even if the other only read. The last 60 such processes are kept, which fit in a page, so a full drive can't refuse a VM that has been noted.
 Commit 538a174a first kept this in the socket's note, and was reverted, since format 11 fixes that layout. Since 0.4.1 it is in a file of its own, `.SOCKET.turns`, which earlier releases never read. So a tool that comes while the node runs one of those isn't noticed.
+An outside test of that fix, by a model, showed that it did nothing after SIGTERM: a connection that the stopping node ended passed for the client's goodbye. The test now restarts the node in both ways.
 Refusing the newcomer instead was only thought about: it would lock out a VM that was restarted while its node was down.
 
 ## What is left, and why

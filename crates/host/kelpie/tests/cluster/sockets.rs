@@ -678,6 +678,22 @@ fn an_idle_qemu_keeps_its_disk_and_its_snapshot_after_its_nodes_restart() {
 /// Bug 1727.
 #[test]
 fn a_vm_that_the_node_cannot_see_is_refused_once_a_tool_has_had_its_disk() {
+    let_a_tool_overtake_an_unseen_vm(|cluster| restart_through(cluster, &IN_A_CONTAINER));
+}
+
+/// Bug 1727.
+#[test]
+fn a_vm_that_a_stopping_node_hangs_up_on_has_not_given_its_disk_up() {
+    let_a_tool_overtake_an_unseen_vm(|cluster| {
+        // The node is its wrapper's child.
+        cluster.shell(&format!("kill -TERM $(cat /proc/{0}/task/{0}/children)", cluster.pid(0)));
+        cluster.await_exit(0);
+        cluster.revive(&[0]);
+        cluster.await_ok();
+    });
+}
+
+fn let_a_tool_overtake_an_unseen_vm(cut_off: impl FnOnce(&mut Cluster)) {
     let (mut cluster, top) = start();
     let has_pidfs = r"printf '6.9\n%s\n' $(uname -r) | sort -VC";
     if cluster.try_shell(&format!("{has_pidfs} && unshare --pid --fork --mount-proc true")).code != Some(0) {
@@ -695,7 +711,7 @@ fn a_vm_that_the_node_cannot_see_is_refused_once_a_tool_has_had_its_disk() {
     restart_through(&mut cluster, &IN_A_CONTAINER);
     let _second = write().expect("no tool has had the disk");
 
-    restart_through(&mut cluster, &IN_A_CONTAINER);
+    cut_off(&mut cluster);
     cluster.shell(&tool("write -P 2 0 4k"));
     for _ in 0..2 {
         let refusal = write().err().expect("a guest with a stale cache was served");

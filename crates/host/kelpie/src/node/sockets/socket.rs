@@ -402,7 +402,9 @@ impl Socket {
         }
         let serving = servers.nbd.serve_reserved(stream, &service.disk, &service.export, needs_secret);
         let departure = CLIENT.scope(process, TURN.scope((self.turns.clone(), unseen), serving)).await;
-        if let Some(client) = unseen.filter(|_| departure == Departure::Orderly)
+        // A stopping node ends connections in good order too, but their clients aren't done.
+        if let Some(client) =
+            unseen.filter(|_| departure == Departure::Orderly && !*servers.stopping.borrow())
             && let Err(cause) = self.turns.end(client)
         {
             warn!(disk = service.disk, %cause, "cannot note that a client is done with a VM's socket");
