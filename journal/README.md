@@ -214,6 +214,7 @@ Each has the problem, the options and their figures, what was chosen, and what w
 |---|---|
 | [flaky-tests](flaky-tests.md) | how unreliable tests were found |
 | [emulated-guests](emulated-guests.md) | three faults of the emulator that runs the tests' guests |
+| [salvage-stops-at-a-hole](salvage-stops-at-a-hole.md) | why a salvage can lose a write that both survivors have |
 | [loosened-tests](loosened-tests.md) | fault tests' excuses, and fixes that only a seed had guarded |
 | [changed-tests-core](changed-tests-core.md) | whether the fault tests that changed with them are as strict |
 | [changed-tests-clients](changed-tests-clients.md) | whether the clients' fault tests are as strict as they were |

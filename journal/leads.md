@@ -58,7 +58,7 @@ None of these was run to a result.
 - `check` reported 16 leaked copies after an outside test's rollbacks. Nobody looked whether they were freed later.
 - `accept-loss` empties the caches of inode pages too, which may have a page's last copy. No test covers that.
 - `accept-loss --keep` of the other side, which is bug 2401's way out, gives up whatever only the refused side has. The refusal says so.
-- No model covers `VoteWithout`, or the exemption of up to five hosts from the rule of a tenth. A node of 0.3.0 that is given `accept-loss` doesn't check that rule.
+- No model covers `VoteWithout`, or the exemption of up to five hosts from the rule of a tenth.
 - The check of a loopback client's user needs the kernel's `sock_diag`. Without it every such URL is refused, the quick start's included. No kernel without it was tried.
 - Under storms, repair ran at 3.5 MiB/s a host, and ended only because the load did ([the rig](rig.md)).
 - The refactorings of `peers`, the gateway and the node were checked by the traces of 31, 44 and 28 seeds, and not of thousands.
@@ -75,8 +75,6 @@ None of these was run to a result.
 
 ## From the work on failures, schedules and the fleet
 
-- A discarded version of `salvage::holds::a_clone_whose_snapshot_moved_…` had `accept-loss` lose a snapshot and a write that both survivors held, in 3 seeds of 10. A salvage stops at a hole, so an earlier record was probably only on the three destroyed keepers. That record wasn't seen.
-- `old_sets::dates::a_deposed_writer_…` passes with bug 280 put back, so no script guards that.
 - `overload::busy_drives_cost_only_time` passes narrowly, and failed with the forgetting of outages off.
 - Two takeovers took 6.2 s, with a paused gateway and two broken links. They may have had to wait for a keeper.
 - A gateway that reaches only one host among hundreds may take minutes to find it as a relay. That is only reasoned.

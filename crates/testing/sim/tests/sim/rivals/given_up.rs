@@ -126,40 +126,52 @@ fn a_tenth_of_the_hosts_go_on_once_the_rest_are_said_to_be_destroyed() {
     });
 }
 
-/// Bug 3224. As many hosts are given up as may be, and then survivors are emptied beside them.
+/// As many hosts are given up as may be, and then so many survivors are emptied beside them.
+fn empty_survivors_beside_given_up_hosts(hosts: usize, trust_drives: bool, emptied: usize) {
+    Cluster::simulate(0, Layout { trust_drives, ..Layout::of(hosts) }, async |cluster| {
+        let voters = voters(&cluster).await;
+        let export = save_on(&cluster, &voters).await;
+        let mut lost = [voters.clone(), all_but(&cluster, &voters)].concat();
+        let mut left = vec![lost.pop().unwrap()];
+        lost.iter().for_each(|&node| cluster.machine(node).power_cut_losing_all());
+        cluster.sleep(secs(10)).await;
+        let start_beside = |node: usize, peer: usize| {
+            cluster.start_with(node, |it| it.join = vec![cluster.machine(peer).address()]);
+        };
+        (hosts..hosts + 2).for_each(|host| start_beside(cluster.add(host), left[0]));
+        loop {
+            let command = ClusterCommand::AcceptLoss { lost: names(&cluster, &lost) };
+            match cluster.server(left[0]).administer(command).await {
+                Some(Ok(())) => break,
+                refusal => assert!(format!("{refusal:?}").contains("--destroyed"), "{refusal:?}"),
+            }
+            left.extend(lost.pop());
+            start(&cluster, &left[left.len() - 1..]).await;
+        }
+        cluster.sleep(secs(60)).await;
+        cluster.nodes().for_each(|node| cluster.machine(node).power_cut());
+        for &node in left.iter().take(emptied) {
+            cluster.destroy(node);
+            start_beside(node, lost[0]);
+        }
+        start(&cluster, &lost).await;
+        assert!(open_in_time(&cluster, &export, lost[0]).await.is_none(), "they resume unasked");
+    });
+}
+
+/// Bug 3224.
 #[test]
 fn an_empty_folder_under_a_survivors_name_lets_no_given_up_hosts_restart() {
     for (hosts, trust_drives) in [(5, false), (5, true), (6, false), (6, true), (8, false), (8, true)] {
-        Cluster::simulate(0, Layout { trust_drives, ..Layout::of(hosts) }, async |cluster| {
-            let voters = voters(&cluster).await;
-            let export = save_on(&cluster, &voters).await;
-            let mut lost = [voters.clone(), all_but(&cluster, &voters)].concat();
-            let mut left = vec![lost.pop().unwrap()];
-            lost.iter().for_each(|&node| cluster.machine(node).power_cut_losing_all());
-            cluster.sleep(secs(10)).await;
-            let start_beside = |node: usize, peer: usize| {
-                cluster.start_with(node, |it| it.join = vec![cluster.machine(peer).address()]);
-            };
-            (hosts..hosts + 2).for_each(|host| start_beside(cluster.add(host), left[0]));
-            loop {
-                let command = ClusterCommand::AcceptLoss { lost: names(&cluster, &lost) };
-                match cluster.server(left[0]).administer(command).await {
-                    Some(Ok(())) => break,
-                    refusal => assert!(format!("{refusal:?}").contains("--destroyed"), "{refusal:?}"),
-                }
-                left.extend(lost.pop());
-                start(&cluster, &left[left.len() - 1..]).await;
-            }
-            cluster.sleep(secs(60)).await;
-            cluster.nodes().for_each(|node| cluster.machine(node).power_cut());
-            for &node in left.iter().take(2) {
-                cluster.destroy(node);
-                start_beside(node, lost[0]);
-            }
-            start(&cluster, &lost).await;
-            assert!(open_in_time(&cluster, &export, lost[0]).await.is_none(), "they resume unasked");
-        });
+        empty_survivors_beside_given_up_hosts(hosts, trust_drives, 2);
     }
+}
+
+// Known issue: bug 4284.
+#[test]
+#[should_panic(expected = "they resume unasked")]
+fn three_empty_folders_under_survivors_names_let_no_given_up_hosts_restart() {
+    empty_survivors_beside_given_up_hosts(8, false, 3);
 }
 
 /// Any of those that are given up may boot into 0.3.0, which restarts with a majority.

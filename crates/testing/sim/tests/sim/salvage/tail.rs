@@ -7,7 +7,7 @@ use kelpie_node::StagingPolicy;
 use kelpie_node_api::{Control, DiskCommand};
 use kelpie_sim::{Cluster, Layout};
 
-use super::{accept_loss, stakes};
+use super::{accept_loss, stakes, with_a_seed_that_fits};
 use crate::rig::*;
 
 /// Enough blocks to be staged.
@@ -110,4 +110,39 @@ fn a_salvage_keeps_its_tail_wherever_it_is_interrupted() {
     for step in 1..=14 {
         salvage_tails(1, &[10], took - LATENCY * step).unwrap();
     }
+}
+
+/// Saves a write on the three keepers that are then lost, and a second on the two others. Gives what the disk has of each.
+fn salvage_past_a_hole(seed: u64) -> [u64; 2] {
+    Cluster::simulate(seed, Layout::of(5), async |cluster| {
+        let (lost, spared) = ([0, 1, 2], [3, 4]);
+        let guest = create(&cluster, "disk", lost[0]).await;
+        // A write goes to the three keepers that answer soonest.
+        spared.iter().for_each(|&index| cluster.machine(index).set_extra_latency(LATENCY / 2));
+        for _ in 0..20 {
+            guest.zero(at(2), at(1)).await.unwrap();
+        }
+        cluster.sleep(2 * QUIET).await;
+        write_block(&guest, at(0), 1).await;
+        lost[1..].iter().for_each(|&index| cluster.destroy(index));
+        write_block(&guest, at(1), 2).await;
+        cluster.destroy(lost[0]);
+        cluster.start(cluster.add(cluster.size()));
+        cluster.sleep(secs(10)).await;
+        assert!(stakes(&cluster, spared[0], &lost).await.risks_data(), "the preview warns of nothing");
+        assert_eq!(cluster.server(spared[0]).administer(accept_loss(&cluster, &lost)).await, Some(Ok(())));
+        cluster.sleep(secs(20)).await;
+        let guest = open(&cluster, "disk").await;
+        [read_number(&guest, at(0)).await, read_number(&guest, at(1)).await]
+    })
+}
+
+/// With the second write alone, the disk would be in a state that it never had.
+#[test]
+fn a_salvage_gives_up_a_write_that_both_survivors_have_if_the_one_before_is_lost() {
+    with_a_seed_that_fits(|seed| match salvage_past_a_hole(seed) {
+        [0, 0] => Some(()),
+        [1, 2] => None,
+        found => panic!("wrong answer: {found:?}"),
+    });
 }
