@@ -2,9 +2,9 @@
 
 Status: partly fixed.
 
-Harm: error.
+Harm: data.
 
-Known issue: **Commands and health.** A cluster command that exited 3 can still take effect for 30 s, if its repeat was refused while the voters couldn't agree, or was an `accept-loss` that named no node. Look at `kelpie member list` again after a minute.
+Known issue: A cluster command that exited 3 can still take effect for 30 s, if its repeat was refused while the voters couldn't agree. A `member remove` can do so only if it arrives at another node than its repeat, or that node has restarted. Neither that nor `accept-loss` can once a node that it names has been marked up or down. Both are for good, so look at `kelpie member list` again after a minute.
 
 ## How it showed
 
@@ -23,7 +23,16 @@ A refused command on the cluster is recorded in an epoch, by a hash of the comma
 That takes voters who can agree, and format 11. Without voters nothing can be recorded, so the only true status would be 3. But those refusals are the ones that say which hosts to bring back, and a script that repeats on 3 would never stop. They still exit 1.
 `resume`, `confirm-voter` and `confirm-history` are for just that time, so theirs are never recorded.
 
-An outside test of this fix found that a bare `accept-loss --yes` is refused by the client, which records nothing. It no longer knows which nodes its first attempt named, so ending that takes a call that the API lacks. A repeat that names them ends it.
+An outside test of this fix found that a bare `accept-loss --yes` is refused by the client, which records nothing.
+
+## The second fix
+
+The harm was listed as a needless error. But a host that is given up is gone for good, with whatever only it had. Two rules narrow it (`node/src/admin/cluster/refusals.rs`):
+
+- `member remove` and `accept-loss` are superseded if a node that they name has changed since their ticket. A client that still waits takes a new one. That ends the case of the bare `accept-loss` with no new call, since it is refused only once the node is back.
+- A node remembers each removal that it has refused unrecorded. When that command comes again with a ticket from then, the node records the refusal first, and supersedes it.
+
+What is left needs something stored while the voters can store nothing. Asking every member for its unrecorded refusals was only thought through: the one that has it may be silent by then.
 
 ## Cost
 
@@ -32,7 +41,7 @@ A refused drive command makes others on that node start again. A refused command
 ## Tests
 
 `a_drive_command_cannot_take_effect_after_its_repeat_was_refused` and `a_removal_cannot_take_effect_after_its_repeat_was_refused` fail without the fix. So does `a_refusal_ends_the_earlier_attempts_of_that_command_and_of_no_other`.
-`a_removal_cannot_take_effect_after_its_repeat_was_refused_for_lack_of_voters` and `a_bare_accept_loss_cannot_take_effect_after_its_repeat_was_refused` are expected to fail.
+`a_removal_cannot_take_effect_after_its_repeat_was_refused_for_lack_of_voters` and `a_bare_accept_loss_cannot_take_effect_after_its_repeat_was_refused` were expected failures until the second fix. `a_node_remembers_a_refusal_that_the_voters_could_not_record` is its second rule's. The same steps at another node are expected to fail: `a_refusal_that_the_voters_could_not_record_ends_an_attempt_at_another_node`.
 
 ## Attack
 

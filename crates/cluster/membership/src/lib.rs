@@ -244,6 +244,11 @@ impl Membership {
         !self.0.is_proven()
     }
 
+    /// The epoch in which the node's entry last changed, or 0 if it isn't listed.
+    pub fn last_change_of(&self, node: NodeId) -> u64 {
+        self.0.ledger().changed(node)
+    }
+
     /// Whether it has met an epoch that may have replaced its own. It must serve nothing.
     pub fn is_contested(&self) -> bool {
         self.0.is_contested()

@@ -181,6 +181,15 @@ impl Keeper {
         kept.is_set_aside(&view)
     }
 
+    /// Whether the last look found the log lost on keepers that are still the same nodes, as this one is. They have gone
+    /// back in time, or this one has come from another. A folder that returns to hosts which were emptied is no such case.
+    pub fn is_lost_to_a_rollback(&self, log: LogId) -> bool {
+        let (logs, view) = (self.logs.borrow(), self.peers.view());
+        logs.get(&log).and_then(Kept::current_finding).is_some_and(|Finding { roster, .. }| {
+            roster.nodes().contains(&self.peers.me()) && roster.survives(|seat| seat.is_given_up(&view))
+        })
+    }
+
     pub fn is_set_aside(&self, log: LogId) -> bool {
         self.logs.borrow().get(&log).is_some_and(|kept| kept.is_set_aside(&self.peers.view()))
     }

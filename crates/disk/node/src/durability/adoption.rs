@@ -105,8 +105,14 @@ impl Adopter {
         let Some(disk) = log.disk() else { return self.cx.catalog.adopt(log).await };
         match self.cx.catalog.fate(disk, self.cx.peers.deadline(FATE_TIMEOUT)).await {
             Ok(Fate::Dead) => self.cx.keeper.read(move |keeper| keeper.destroy(log)).await,
-            // Its maker is still seating it, or its reservation will be buried.
-            Ok(Fate::Creating) => {}
+            // Its maker is still seating it, its reservation will be buried, or a salvage has put its id in doubt.
+            Ok(Fate::Creating) => {
+                if Box::pin(self.undone.has_turned_up_late(log)).await
+                    && self.cx.keeper.read(move |it| it.set_aside_if_hopeless(log)).await
+                {
+                    self.undone.store().await
+                }
+            }
             Ok(Fate::Unissued) if self.cx.keeper.read(move |it| it.set_aside_if_hopeless(log)).await => {
                 self.undone.store().await
             }

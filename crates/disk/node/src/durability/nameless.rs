@@ -107,7 +107,10 @@ impl Nameless {
     }
 
     async fn find_nameless(self: Rc<Self>, _: NodeId, request: FindNameless) -> Vec<DiskId> {
-        let mut disks = self.cx.keeper.read(|keeper| keeper.disks()).await;
+        let in_use = |keeper: &kelpie_log::Keeper| {
+            Vec::from_iter(keeper.disks().into_iter().filter(|&disk| !keeper.is_set_aside(disk.into())))
+        };
+        let mut disks = self.cx.keeper.read(in_use).await;
         disks.retain(|&disk| request.0.iter().any(|ids| kelpie_catalog::is_among(disk, ids)));
         disks
     }

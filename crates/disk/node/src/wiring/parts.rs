@@ -112,7 +112,7 @@ impl Parts {
         let scrubber = FolderScrubber::new(cx, &drive_watch, scrub_period);
         let reporter = Reporter::new(cx, &drive_watch, &log_device, &event_loop, &damage, &surveyor);
         let loads = LoadMonitor::new(cx, &reporter);
-        let cluster = ClusterAdmin::new(cx, &reports, &assessor);
+        let cluster = ClusterAdmin::new(cx, &reports, &assessor, &undone);
         let drives = DriveAdmin::new(cx);
         let balancing = Balancing::new(cx, &reports);
         Self {

@@ -196,9 +196,8 @@ fn health_is_not_ok_after_three_holders_lose_their_objects_but_keep_their_identi
     });
 }
 
-// Known issue: bug 621.
+/// Bug 621.
 #[test]
-#[should_panic(expected = "the first attempt took effect")]
 fn a_bare_accept_loss_cannot_take_effect_after_its_repeat_was_refused() {
     let mut cluster = Cluster::start(5);
     let token = crate::access::issue(&cluster, "operator --role administrator");

@@ -4,7 +4,7 @@
 
 use std::time::Duration;
 
-use kelpie_node_api::{ClusterCommand, Refusal};
+use kelpie_node_api::{ClusterCommand, Control, Refusal};
 use kelpie_sim::{Cluster, Layout};
 use kelpie_sim_env::{Drive, DriveImage};
 
@@ -275,30 +275,56 @@ fn a_restore_without_anchors_takes_up_a_host_that_was_removed_since_the_backup()
     });
 }
 
+/// Restores every host to before a disk was made. Gives their later folders.
+async fn undo_a_disk(cluster: &Cluster) -> Vec<DriveImage> {
+    let backups = back_up(cluster);
+    write_slots(&create(cluster, "undone", 0).await, SLOTS, 2).await;
+    cluster.sleep(4 * QUIET).await;
+    cut_power(cluster);
+    let later = back_up(cluster);
+    put_back(cluster, &ALL, &backups, Drive::restore_volume);
+    start(cluster, &ALL).await;
+    confirm_and_accept_loss(cluster).await;
+    later
+}
+
+async fn expect_a_stray_to_ask_for_no_loss(cluster: &Cluster, later: &[DriveImage]) {
+    cluster.machine(4).power_cut();
+    put_back(cluster, &[4], later, Drive::restore_volume);
+    start(cluster, &[4]).await;
+    cluster.sleep(secs(60)).await;
+    let problems = status(cluster, 0).await.problems;
+    assert!(!problems.iter().any(|it| it.contains("accept-loss")), "a stray asks for a loss: {problems:?}");
+}
+
+/// Bug 3221.
+#[test]
+fn a_later_folder_with_the_log_of_an_undone_disk_asks_for_no_loss_and_none_brings_that_back() {
+    with_disk(0, async |cluster| {
+        let later = undo_a_disk(cluster).await;
+        expect_health(cluster, 1).await;
+        expect_a_stray_to_ask_for_no_loss(cluster, &later).await;
+        cluster.until_healthy(RECOVERY).await;
+
+        start(cluster, &[4]).await;
+        administer(cluster, ClusterCommand::AcceptLoss { lost: Vec::new() }).await;
+        cluster.until_healthy(RECOVERY).await;
+        let disks = cluster.server(0).call(async |node| node.disks().await).await.unwrap().unwrap();
+        assert_eq!(Vec::from_iter(disks.iter().map(|it| &it.name)), ["disk"], "an undone disk is back");
+    });
+}
+
 // Known issue: bug 3221.
 #[test]
 #[should_panic(expected = "a stray asks for a loss")]
-fn a_later_folder_with_the_log_of_an_undone_disk_asks_for_no_loss() {
+fn a_later_folder_that_comes_before_health_is_ok_again_asks_for_no_loss() {
     with_disk(0, async |cluster| {
-        let backups = back_up(cluster);
-        write_slots(&create(cluster, "undone", 0).await, SLOTS, 2).await;
-        cluster.sleep(4 * QUIET).await;
-        cut_power(cluster);
-        let later = back_up(cluster);
-        put_back(cluster, &ALL, &backups, Drive::restore_volume);
-        start(cluster, &ALL).await;
-        confirm_and_accept_loss(cluster).await;
+        let later = undo_a_disk(cluster).await;
         expect_health(cluster, 1).await;
-
-        cluster.machine(4).power_cut();
-        put_back(cluster, &[4], &later, Drive::restore_volume);
-        start(cluster, &[4]).await;
-        cluster.sleep(secs(60)).await;
-        let problems = status(cluster, 0).await.problems;
-        assert!(
-            !problems.iter().any(|it| it.contains("accept-loss")),
-            "a stray asks for a loss: {problems:?}"
-        );
+        // As at the end of the restore, the search for nameless disks is yet to end.
+        cluster.world.lose_calls_to(Some(kelpie_peers::Kind::FindNameless as u8));
+        administer(cluster, ClusterCommand::AcceptLoss { lost: Vec::new() }).await;
+        expect_a_stray_to_ask_for_no_loss(cluster, &later).await;
     });
 }
 

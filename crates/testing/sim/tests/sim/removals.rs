@@ -186,9 +186,8 @@ fn a_refusal_ends_the_earlier_attempts_of_that_command_and_of_no_other() {
     });
 }
 
-// Known issue: bug 621.
+/// Bug 621.
 #[test]
-#[should_panic(expected = "the first attempt took effect")]
 fn a_removal_cannot_take_effect_after_its_repeat_was_refused_for_lack_of_voters() {
     Cluster::simulate(1, Layout::of(5), async |cluster| {
         let (server, remove) =
@@ -201,6 +200,42 @@ fn a_removal_cannot_take_effect_after_its_repeat_was_refused_for_lack_of_voters(
         let first = server.call(async move |node| node.administer(remove(), epoch).await).await;
         assert!(first.unwrap().is_err(), "the first attempt took effect");
     });
+}
+
+/// The node has long been down, and the voters come back with no epoch. Gives what the first attempt then meets at `via`.
+fn remove_after_an_unrecorded_refusal(via: usize) -> Result<(), Error> {
+    Cluster::simulate(1, Layout::of(5), async |cluster| {
+        let remove = || ClusterCommand::Remove { nodes: vec!["n4".into()], yes: true };
+        cluster.machine(4).kill();
+        cluster.sleep(secs(20)).await;
+        let epoch = cluster.server(0).status().await.unwrap().epoch;
+        (2..4).for_each(|node| cluster.machine(node).set_isolated(true));
+        assert!(matches!(cluster.server(0).administer(remove()).await, Some(Err(Error::Refused(_)))));
+        cluster.world.heal();
+        cluster.sleep(secs(10)).await;
+        let first = cluster.server(via).call(async move |node| node.administer(remove(), epoch).await).await;
+        if first.as_ref().is_some_and(Result::is_err) {
+            assert_eq!(
+                cluster.server(0).administer(remove()).await,
+                Some(Ok(())),
+                "a new attempt was refused"
+            );
+        }
+        first.unwrap()
+    })
+}
+
+/// Bug 621.
+#[test]
+fn a_node_remembers_a_refusal_that_the_voters_could_not_record() {
+    assert_eq!(remove_after_an_unrecorded_refusal(0), Err(kelpie_node_api::Refusal::Superseded.into()));
+}
+
+// Known issue: bug 621.
+#[test]
+#[should_panic(expected = "the first attempt took effect")]
+fn a_refusal_that_the_voters_could_not_record_ends_an_attempt_at_another_node() {
+    assert!(remove_after_an_unrecorded_refusal(1).is_err(), "the first attempt took effect");
 }
 
 #[test]

@@ -1,31 +1,34 @@
 //! The operator's commands on nodes, including the one for when a majority is gone for good.
 
 mod capacity;
+mod choices;
+mod refusals;
 mod stopping;
 
 use std::rc::Rc;
 use std::time::Duration;
 
 use futures::{StreamExt, stream};
+use kelpie_catalog::Fate;
 use kelpie_epoch::{Feature, View, survivors_needed};
-use kelpie_log::{Fork, KnownRoster};
+use kelpie_log::Fork;
 use kelpie_membership::{Awaited, Margin, OrderTicket, Request, RequestError, SecretChange};
 use kelpie_node_api::{ClusterCommand, Error, Refusal};
 use kelpie_peers::{Call, Handling, Kind, WhileAlive, policy};
 use kelpie_types::{LogId, NodeId, Recent};
 use serde::{Deserialize, Serialize};
 
-use crate::durability::stakes::Assessor;
+use crate::durability::stakes::{Assessor, UndoneLogs};
 use crate::health::reports::Reports;
 use crate::wiring::context::{Context, error_of, id_of};
 
 const SALVAGE_TIMEOUT: Duration = Duration::from_secs(300);
 const SILENCE: Duration = Duration::from_secs(5);
 const FENCE_TIMEOUT: Duration = Duration::from_secs(10);
+const FATE_TIMEOUT: Duration = Duration::from_secs(3);
 const SALVAGE_PAUSE: Duration = Duration::from_millis(2500);
 const SALVAGE_ROUNDS: usize = 4;
 const LOGS_AT_ONCE: usize = 16;
-const KEEPERS_AT_ONCE: usize = 16;
 
 /// Has a node take over the stranded logs that it keeps.
 #[derive(Serialize, Deserialize)]
@@ -89,11 +92,24 @@ pub(crate) struct ClusterAdmin {
     cx: Rc<Context>,
     reports: Rc<Reports>,
     assessor: Rc<Assessor>,
+    undone: Rc<UndoneLogs>,
+    unrecorded: refusals::Unrecorded,
 }
 
 impl ClusterAdmin {
-    pub fn new(cx: &Rc<Context>, reports: &Rc<Reports>, assessor: &Rc<Assessor>) -> Rc<Self> {
-        let this = Rc::new(Self { cx: cx.clone(), reports: reports.clone(), assessor: assessor.clone() });
+    pub fn new(
+        cx: &Rc<Context>,
+        reports: &Rc<Reports>,
+        assessor: &Rc<Assessor>,
+        undone: &Rc<UndoneLogs>,
+    ) -> Rc<Self> {
+        let this = Rc::new(Self {
+            cx: cx.clone(),
+            reports: reports.clone(),
+            assessor: assessor.clone(),
+            undone: undone.clone(),
+            unrecorded: refusals::Unrecorded::default(),
+        });
         cx.peers.serve(&this, Self::salvage);
         this
     }
@@ -103,21 +119,15 @@ impl ClusterAdmin {
         let is_for_waiting_voters =
             matches!(command, ConfirmHistory | ConfirmVoter | Resume | ResumeWithoutMargin);
         let id = Recent::id_of(&command);
+        let is_removal = matches!(command, ClusterCommand::Remove { .. });
+        self.check_named_nodes_are_unchanged(&command, epoch)?;
+        Box::pin(self.check_follows_no_refusal(id, epoch)).await?;
         let outcome = Box::pin(self.carry_out(command, OrderTicket { epoch, command: Some(id) })).await;
-        if matches!(&outcome, Err(Error::Refused(it)) if *it != Refusal::Superseded) && !is_for_waiting_voters
-        {
-            Box::pin(self.record_refusal(id)).await?;
+        let is_refused = matches!(&outcome, Err(Error::Refused(it)) if *it != Refusal::Superseded);
+        if is_refused && !is_for_waiting_voters && !Box::pin(self.record_refusal(id)).await? && is_removal {
+            self.unrecorded.note(id, self.cx.peers.view().number);
         }
         outcome
-    }
-
-    /// Ends the command's earlier attempts, which may arrive once the reason to refuse it has gone. While the voters
-    /// can't agree, the refusal stands unrecorded, since it is what tells the operator how to end that.
-    async fn record_refusal(&self, command: u64) -> Result<(), Error> {
-        match self.cx.membership.request(Request::RecordRefusal { command }).await {
-            Ok(()) | Err(RequestError::Unavailable | RequestError::Refused(_)) => Ok(()),
-            Err(RequestError::Unknown | RequestError::Superseded) => Err(Error::Unknown),
-        }
     }
 
     async fn carry_out(&self, command: ClusterCommand, ticket: OrderTicket) -> Result<(), Error> {
@@ -199,8 +209,7 @@ impl ClusterAdmin {
             }
             ClusterCommand::KeepHistory { nodes } => {
                 let kept: Vec<_> = nodes.iter().map(|name| id_of(&view, name)).collect::<Result<_, _>>()?;
-                self.check_is_side_of_a_fork(&view, &kept).await?;
-                self.check_side_can_be_kept_whole(&view, &kept).await?;
+                self.check_choice(&view, &kept).await?;
                 return self.accept_loss(&view, &[], &kept, ticket).await;
             }
         };
@@ -231,39 +240,6 @@ impl ClusterAdmin {
                 why: format!("{name} still has {objects} objects and {logs} logs; drain it first"),
             }),
         }
-    }
-
-    async fn check_is_side_of_a_fork(&self, view: &View, kept: &[NodeId]) -> Result<(), Refusal> {
-        let reports = self.reports.gather(view, |_| true, &[]).await;
-        let mut forks = reports.iter().flatten().map(|report| &report.keeper.forks);
-        if forks.any(|fork| fork.ahead.union(&fork.others).any(|node| kept.contains(node))) {
-            return Ok(());
-        }
-        Err(Refusal::Unsafe { why: "none of those nodes keeps a log that has two histories".into() })
-    }
-
-    /// A branch that has served nothing may have only part of its ancestors' records, so to keep it is to keep theirs.
-    /// A roster names too few of them for that after eight interrupted takeovers in a row.
-    async fn check_side_can_be_kept_whole(&self, view: &View, kept: &[NodeId]) -> Result<(), Refusal> {
-        let ask = async |&node| (view.name_of(node), self.assessor.ask_for_holdings(node).await);
-        let mut answers = stream::iter(kept).map(ask).buffered(KEEPERS_AT_ONCE);
-        while let Some((name, holdings)) = answers.next().await {
-            let why = match holdings {
-                None => format!("{name} doesn't answer; bring it back"),
-                Some(it)
-                    if it.logs.iter().flat_map(|it| &it.roster).any(KnownRoster::is_beyond_retraction) =>
-                {
-                    format!(
-                        "a log's recovery on {name} was cut short eight times or more, so its side may lack saved \
-                         writes that it was still copying. Keep the other side, which `kelpie status` names. That gives \
-                         up any writes which only this side has"
-                    )
-                }
-                Some(_) => continue,
-            };
-            return Err(Refusal::Unsafe { why });
-        }
-        Ok(())
     }
 
     async fn accept_loss(
@@ -387,9 +363,14 @@ impl ClusterAdmin {
                 .await;
             there.keeper.stranded()
         });
-        let stranded = still_stranded.await;
+        let (stranded, undone) = (still_stranded.await, self.undone.logs().await);
+        // Another restore may have brought its name back.
+        let has_name = async |disk| {
+            self.cx.catalog.fate(disk, self.cx.peers.deadline(FATE_TIMEOUT)).await == Ok(Fate::Alive)
+        };
         let salvage_one = async |log: LogId| {
             let is_done = match log.disk() {
+                Some(disk) if undone.contains(&log) && !has_name(disk).await => true,
                 Some(disk) => {
                     let kept = salvage.kept.clone();
                     self.cx.shards.on(disk, async move |shard| shard.salvage(disk, &kept).await).await

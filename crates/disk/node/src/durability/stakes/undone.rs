@@ -1,10 +1,11 @@
 //! The stored note of which logs this node has set aside, as what is left of disks that a restore undid.
 //!
 //! Setting one aside takes the catalog and every member. A removal after a power cut has neither, and would take those
-//! logs for disks that have lost their keepers. Only the stakes go by the note, so losing it costs a false warning.
+//! logs for disks that have lost their keepers. A later loss puts their ids in doubt, and its salvage would
+//! list them. Nothing is freed by the note.
 
 use std::cell::{Cell, RefCell};
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
 use std::time::Duration;
 
@@ -57,6 +58,33 @@ impl UndoneLogs {
     pub(super) async fn note(&self) -> Option<&Note> {
         let load = self.note.get_or_init(|| Note::load(&*self.cx.folder));
         self.cx.rt().timeout(LOAD_TIMEOUT, load).await.ok()
+    }
+
+    /// The logs in the note that have had no writer since.
+    pub async fn logs(&self) -> BTreeSet<LogId> {
+        let Some(note) = self.note().await.filter(|note| !note.logs.borrow().is_empty()) else {
+            return BTreeSet::new();
+        };
+        let kept = self.cx.keeper.read(|keeper| keeper.kept_logs()).await;
+        kept.iter().filter(|kept| note.has(kept)).map(|kept| kept.log).collect()
+    }
+
+    /// For a log that has no name in a catalog that has been salvaged. The search for such logs ends only once it has
+    /// listed every one that any member keeps. So one that turns up afterwards is from a folder of another time.
+    pub async fn has_turned_up_late(&self, log: LogId) -> bool {
+        let cx = &self.cx;
+        let Some(disk) = log.disk() else { return false };
+        if self.logs().await.contains(&log) {
+            return true;
+        }
+        let view = cx.peers.view();
+        let has_search_ended = !view.losses.is_grave() && !view.losses.dismissed;
+        if !has_search_ended || !cx.keeper.read(move |keeper| keeper.is_lost_to_a_rollback(log)).await {
+            return false;
+        }
+        let in_doubt = cx.catalog.ids_in_doubt(cx.deadline()).await.unwrap_or_default();
+        in_doubt.iter().any(|ids| kelpie_catalog::is_among(disk, ids))
+            && cx.peers.view().losses_accepted == view.losses_accepted
     }
 
     /// The calls that come during one save share the next.
