@@ -33,4 +33,4 @@ The fix that we would try, and have not built: the owner asks the shard's first 
 
 ## Tests
 
-`message_loss::a_new_cluster_that_loses_no_message_stays_ok` is expected to fail, by construction. So is `a_large_cluster_that_has_just_formed_reports_ok_nearly_every_time`, which is the test that found it, with its seed, timing and limit.
+`message_loss::a_new_cluster_that_loses_no_message_stays_ok` is expected to fail, by construction. So is `a_large_cluster_that_has_just_formed_reports_ok_nearly_every_time`, which is the test that found it, with its timing and limit. It tries sixteen seeds, since its own stopped showing the bug when schedules shifted.

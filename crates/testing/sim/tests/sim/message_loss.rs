@@ -30,11 +30,13 @@ fn a_large_cluster_reports_ok_nearly_every_time() {
     });
 }
 
-// Known issue: bug 3870.
+// Known issue: bug 3870. About three seeds in eight show it, and which ones depends on their schedules.
 #[test]
 #[should_panic(expected = "shards have no owner")]
 fn a_large_cluster_that_has_just_formed_reports_ok_nearly_every_time() {
-    Cluster::simulate(1, Layout::of(100), async |cluster| expect_ok_nearly_every_time(&cluster).await);
+    for seed in 0..16 {
+        Cluster::simulate(seed, Layout::of(100), async |cluster| expect_ok_nearly_every_time(&cluster).await);
+    }
 }
 
 // Known issue: bug 3870.
