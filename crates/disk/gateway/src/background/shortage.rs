@@ -1,18 +1,17 @@
 //! Noticing that a disk's keepers are full, and that they no longer are. `state/shortage.rs` has the rules.
 
-use std::collections::BTreeSet;
-
 use futures::{StreamExt, stream};
 use kelpie_env::race;
 use kelpie_log::{Claim, Deposed};
 use kelpie_types::OBJECT_SIZE;
 
 use crate::disk::Disk;
+use crate::ownership::attachment::Attachment;
 use crate::session::Session;
 use crate::state::{AMPLE_SPACE, DiskState, EdgeBlocks};
 use crate::timeouts;
 
-const EDGES_READ_AT_ONCE: usize = 16;
+const EDGES_READ_AT_ONCE: usize = 64;
 
 impl Disk {
     /// Asks the keepers for their free space while the session is short of it, and ends the wait of its withheld writes.
@@ -36,16 +35,17 @@ impl Disk {
 
     /// Adds to `found` the blocks that withheld writes must be filled out from anew.
     async fn read_edges(&self, session: &Session, found: &mut EdgeBlocks) -> Result<(), Deposed> {
-        let missing = |found: &EdgeBlocks| match self.attachment() {
-            Some(attachment) => session.state().edges_to_read(&attachment, found),
-            None => BTreeSet::new(),
-        };
+        let lacks_one = |found: &EdgeBlocks, it: &Attachment| session.state().lacks_an_edge(it, found);
+        let Some(attachment) = self.attachment().filter(|it| lacks_one(found, it)) else { return Ok(()) };
+        // All of them, since each write of a run that fails during a read makes the next one's edge needed.
+        let mut unread = session.state().withheld_edges(&attachment);
+        unread.retain(|block| !found.contains_key(block));
         let read = async |block: u64| {
             let (parts, _) = session.read_past(&self.gateway, block..block + 1, |_| true).await?;
             Ok::<_, Deposed>((block, parts.concat().into()))
         };
-        let mut reads = stream::iter(missing(found)).map(read).buffer_unordered(EDGES_READ_AT_ONCE);
-        while !missing(found).is_empty() {
+        let mut reads = stream::iter(unread).map(read).buffer_unordered(EDGES_READ_AT_ONCE);
+        while lacks_one(found, &attachment) {
             // A read may never end, and must hold up no other write once its own has failed.
             let look_again = async {
                 session.rt.sleep(timeouts::LOG_SPACE_POLL).await;

@@ -55,16 +55,18 @@ struct Remaking<'a> {
     steps: Vec<Step>,
     /// The blocks that may no longer be what later edges were filled out from.
     outdated: Vec<Range<u64>>,
-    missing: BTreeSet<u64>,
+    lacks_a_block: bool,
 }
 
-/// Gives the records to append in place of `lost`, with the same serials, or else the blocks to add to `found` first.
-pub(super) fn remake(
-    lost: &[Step],
-    awaited: &Slab<AwaitedWrite>,
-    found: &EdgeBlocks,
-) -> Result<Vec<Step>, BTreeSet<u64>> {
-    let mut remaking = Remaking { found, steps: Vec::new(), outdated: Vec::new(), missing: BTreeSet::new() };
+/// Every block that [`remake`] may come to need, whichever of the writes fail from now on.
+pub(super) fn edges_within(lost: &[Step], awaited: &Slab<AwaitedWrite>) -> BTreeSet<u64> {
+    let edges = awaited.iter().flat_map(|(_, write)| write.edges());
+    edges.filter(|&block| lost.iter().any(|step| changes(step, block))).collect()
+}
+
+/// Gives the records to append in place of `lost`, with the same serials, unless `found` lacks a block for that.
+pub(super) fn remake(lost: &[Step], awaited: &Slab<AwaitedWrite>, found: &EdgeBlocks) -> Option<Vec<Step>> {
+    let mut remaking = Remaking { found, steps: Vec::new(), outdated: Vec::new(), lacks_a_block: false };
     let writes = || awaited.iter().map(|(_, write)| write);
     for step in lost {
         if let Some(write) = writes().find(|write| write.serials.contains(&step.op.serial())) {
@@ -77,7 +79,7 @@ pub(super) fn remake(
             remaking.steps.push(Step { position: step.position, op, body });
         }
     }
-    if remaking.missing.is_empty() { Ok(remaking.steps) } else { Err(remaking.missing) }
+    (!remaking.lacks_a_block).then_some(remaking.steps)
 }
 
 impl Remaking<'_> {
@@ -107,7 +109,7 @@ impl Remaking<'_> {
         let newest = self.steps.iter().rfind(|step| changes(step, block)).and_then(Run::of);
         let before =
             newest.map(|run| run.part(block..block + 1).bytes).or_else(|| self.found.get(&block).cloned());
-        self.missing.extend(before.is_none().then_some(block));
+        self.lacks_a_block |= before.is_none();
         // A trim has no bytes.
         let mut bytes = before.unwrap_or_default().to_vec();
         bytes.resize(BLOCK_SIZE, 0);

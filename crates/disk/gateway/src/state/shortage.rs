@@ -13,7 +13,7 @@ use std::ops::Range;
 use kelpie_inode::Step;
 
 use super::memory::weight;
-use super::remake::remake;
+use super::remake::{edges_within, remake};
 use super::{DiskState, EdgeBlocks};
 use crate::io::order::overlap;
 use crate::ownership::attachment::Attachment;
@@ -109,13 +109,17 @@ impl DiskState {
         }
     }
 
-    fn remade(&self, attachment: &Attachment, found: &EdgeBlocks) -> Result<Vec<Step>, BTreeSet<u64>> {
+    fn remade(&self, attachment: &Attachment, found: &EdgeBlocks) -> Option<Vec<Step>> {
         remake(&self.shortage.withheld, &attachment.awaited_writes.borrow(), found)
     }
 
-    /// The blocks that must be read, besides those `found`, before the withheld writes can be made again.
-    pub fn edges_to_read(&self, attachment: &Attachment, found: &EdgeBlocks) -> BTreeSet<u64> {
-        self.remade(attachment, found).err().unwrap_or_default()
+    /// Whether a block must be read, besides those `found`, before the withheld writes can be made again.
+    pub fn lacks_an_edge(&self, attachment: &Attachment, found: &EdgeBlocks) -> bool {
+        self.remade(attachment, found).is_none()
+    }
+
+    pub fn withheld_edges(&self, attachment: &Attachment) -> BTreeSet<u64> {
+        edges_within(&self.shortage.withheld, &attachment.awaited_writes.borrow())
     }
 
     fn replace_withheld_writes(&mut self, remade: Vec<Step>) {
@@ -127,7 +131,7 @@ impl DiskState {
 
     /// Appends the withheld writes that are still awaited, unless some block is yet to be read for that.
     pub fn release_withheld_writes(&mut self, attachment: &Attachment, found: &EdgeBlocks) {
-        if let Ok(remade) = self.remade(attachment, found)
+        if let Some(remade) = self.remade(attachment, found)
             && (remade.is_empty() || !self.log.is_deposed())
         {
             self.replace_withheld_writes(remade);
@@ -143,7 +147,7 @@ impl DiskState {
         found: &EdgeBlocks,
     ) {
         self.shortage.bars_trims = bars_trims;
-        if let Some(Ok(remade)) = attachment.map(|attachment| self.remade(attachment, found)) {
+        if let Some(remade) = attachment.and_then(|attachment| self.remade(attachment, found)) {
             let weights = remade.iter().map(weight);
             let (total, largest) = (weights.clone().sum::<u64>(), weights.max().unwrap_or(0));
             // Enough for some to commit, so that each further takeover is earned.

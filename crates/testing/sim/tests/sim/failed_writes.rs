@@ -210,3 +210,28 @@ fn awaited_writes_to_one_block_keep_each_other_s_bytes() {
         expect_only(guest, SECTOR..3 * SECTOR).await;
     });
 }
+
+/// Each write that fails makes the next one's first block a block to read, and they fail faster than one is read.
+#[test]
+fn a_run_whose_writes_fail_in_turn_goes_on_once_its_gateway_is_back() {
+    with_cut_off_guest(async |cluster, guest| {
+        let (rt, gap) = (cluster.server(GATEWAY).process.rt(), secs(1) / 100);
+        let run = guest.request(async move |handle| {
+            let write = |nth: u32| {
+                let bytes = handle.write(u64::from(nth + 1) * BLOCK as u64 - 512, vec![LATER; BLOCK].into());
+                rt.timeout(secs(1) + 6 * gap * nth, bytes)
+            };
+            // The run begins and ends between blocks, so every write has its record without a read.
+            let first = rt.timeout(secs(1), handle.write(0, vec![FAILED; BLOCK - 512].into()));
+            let last = handle.write(251 * BLOCK as u64 - 512, vec![LATER; 512].into());
+            futures::join!(first, futures::future::join_all((0..250).map(write)), last).1
+        });
+        let outage = async {
+            cluster.sleep(secs(2)).await;
+            snapshot_and_heal(cluster).await;
+            cluster.machine(GATEWAY).set_extra_latency(4 * gap);
+        };
+        let answered = join(run, outage).await.0.into_iter().filter(|it| matches!(it, Ok(Ok(())))).count();
+        assert!(answered >= 50, "only {answered} writes were answered");
+    });
+}
