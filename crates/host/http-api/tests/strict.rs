@@ -91,7 +91,8 @@ fn every_call_refuses_and_names_an_unknown_parameter_or_field_at_any_depth() {
     assert_eq!(node.state().administered, []);
     for (target, body) in accepted {
         let (status, reply) = caller.call("POST", &target, &body.to_string());
-        assert_ne!(status, 400, "{target} {body}: {reply}");
+        // Its ticket is made up, which is judged only once the whole body has been understood.
+        assert!(status != 400 || reply.contains("wrong_ticket"), "{target} {body}: {reply}");
     }
 }
 

@@ -233,7 +233,16 @@ impl Client {
         disk: &str,
         send: impl Fn(Ticket) -> F,
     ) -> Result<T, ClientError> {
-        until_not_superseded(|| async { send(self.ticket(disk).await?).await }).await
+        let first = std::sync::OnceLock::new();
+        let attempt = || async {
+            let ticket = self.ticket(disk).await?;
+            // The name has changed hands, and the command was never meant for its new disk.
+            if ticket.disk.is_some_and(|id| *first.get_or_init(|| id) != id) {
+                return Err(Refusal::NoSuchDisk.into());
+            }
+            send(ticket).await
+        };
+        until_not_superseded(attempt).await
     }
 
     pub async fn drives(&self, node: &str) -> Result<NodeDrives, ClientError> {

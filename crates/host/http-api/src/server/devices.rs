@@ -22,6 +22,6 @@ pub(super) async fn change_device<N: Control>(
 ) -> Answer<Option<MappedDevice>> {
     check_name(&name)?;
     policy::check_device(&caller, &command)?;
-    let ticket = CheckedTicket::new(&link, &caller, &name, ticket).await?.get();
+    let ticket = CheckedTicket::new(&link, &name, ticket).await?.get();
     Ok(Json(link.tell(move |node| async move { node.change_device(&name, command, ticket).await }).await??))
 }

@@ -389,7 +389,7 @@ async fn execute<N: Control>(
     if command == DiskCommand::Flatten {
         check_room_to_flatten(&link, name.clone()).await?;
     }
-    let ticket = CheckedTicket::new(&link, &caller, &name, ticket).await?.get();
+    let ticket = CheckedTicket::new(&link, &name, ticket).await?.get();
     let prefix = caller.prefix.clone();
     Ok(Json(
         link.tell(
@@ -411,7 +411,7 @@ async fn create_snapshots<N: Control>(
     group.snapshots.iter().try_for_each(|it| policy::check_reaches(&caller, &it.disk))?;
     // One at a time, since each takes one of the caller's share of the calls.
     for member in &group.snapshots {
-        CheckedTicket::new(&link, &caller, &member.disk, member.ticket).await?;
+        CheckedTicket::new(&link, &member.disk, member.ticket).await?;
     }
     Ok(Json(link.tell(move |node| async move { node.create_snapshots(group).await }).await??))
 }
@@ -428,7 +428,7 @@ async fn reserve<N: Control>(
 ) -> Answer<Option<Grant>> {
     check_export_name(&name)?;
     policy::check_reservation(&caller, &command)?;
-    let ticket = CheckedTicket::new(&link, &caller, &name, ticket).await?;
+    let ticket = CheckedTicket::new(&link, &name, ticket).await?;
     arrivals::check_is_agreed(&link, &caller, &name, &command, ticket).await?;
     let ticket = ticket.get();
     let asker = super::caller::Caller::current().and_then(|it| it.grantee());

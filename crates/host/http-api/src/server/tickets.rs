@@ -4,7 +4,7 @@
 //! it acts holds only because any later change supersedes its ticket, which one with counts from the future escapes.
 
 use kelpie_client::Fault;
-use kelpie_node_api::{Control, Refusal, Ticket, TokenInfo};
+use kelpie_node_api::{Control, Refusal, Ticket};
 
 use super::link::Link;
 
@@ -14,12 +14,7 @@ pub(super) struct CheckedTicket(Ticket);
 
 impl CheckedTicket {
     /// It must come before any look that a command's right rests on. `export` is `NAME` or `NAME@SNAP`.
-    pub async fn new<N: Control>(
-        link: &Link<N>,
-        caller: &TokenInfo,
-        export: &str,
-        ticket: Ticket,
-    ) -> Result<Self, Fault> {
+    pub async fn new<N: Control>(link: &Link<N>, export: &str, ticket: Ticket) -> Result<Self, Fault> {
         let name = export.split_once('@').map_or(export, |(disk, _snapshot)| disk).to_owned();
         let present = link.ask(|node| async move { node.ticket(&name).await }).await??;
         let refusal = if ticket.name_checksum != present.name_checksum {
@@ -32,10 +27,9 @@ impl CheckedTicket {
         } else if ticket.disk.is_none() {
             // It reaches no disk, and may be of the very creation that has taken the name.
             return Ok(Self(ticket));
-        } else if caller.prefix.is_some() {
-            Refusal::NoSuchDisk
         } else {
-            Refusal::Superseded
+            // Its caller would answer `Superseded` with a new ticket, for whichever disk has the name now.
+            Refusal::NoSuchDisk
         };
         Err(kelpie_node_api::Error::from(refusal).into())
     }

@@ -109,6 +109,22 @@ fn every_command_is_refused_with_a_ticket_from_before_a_rename_from_the_future_o
     assert_eq!(counts(), before);
 }
 
+/// Bug 4326. A program answers `superseded` with a new ticket, which would be the new disk's.
+#[test]
+fn a_late_delete_is_not_told_to_try_again_once_its_name_is_another_disks() {
+    let cluster = Cluster::start(3);
+    let operator = caller(&cluster, 1);
+    cluster.run("disk create a --size 1M");
+    for first in ["delete a", "delete a --trash 1d", "rename a b"] {
+        let late =
+            json!({"command": {"delete": {"with_snapshots": false}}, "ticket": ticket(&operator, "a")});
+        cluster.run(&format!("disk {first}"));
+        cluster.run("disk create a --size 1M");
+        let (_, reply) = operator.call("POST", "/v1/disks/a/commands", &late.to_string());
+        assert!(reply.contains("no_such_disk"), "after {first}: {reply}");
+    }
+}
+
 /// Bug 4329.
 #[test]
 fn a_vm_host_is_not_told_the_export_of_a_device_at_its_node() {
