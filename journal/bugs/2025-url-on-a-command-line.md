@@ -27,9 +27,13 @@ These were weighed, and not built:
 | Tie a URL to the first user who opens it | A watcher sees the command line before the tool connects |
 | Read `/proc/net/tcp` | It walks every socket, on the thread that serves guests, and can miss one |
 
-## What is left
+## What is left, and why it must be
 
-Nothing in plain NBD tells one user of another host from the next. That takes an address that the operator has chosen, and of which the node warns. A Unix socket lets in whomever its permissions do, and doesn't tell them apart.
+Take a tool on another host that is given a URL, and nothing else, and another user there who has read it. That user can run the same program with the same arguments, first. The node then gets the same bytes from the same address as it would from the rightful tool, so it must serve both or neither. Whatever else the tool could be given must be kept off its command line, and is then a key: that is `--nbd-tls-psk`.
+
+So the one change left is to serve neither, and refuse every URL from another host without a key. That would withdraw a documented use, from operators who have chosen such an address and been warned at each start, and change nothing under the defaults. It hasn't been built.
+
+A Unix socket does show who its client is, but not whom the URL was meant for. Operators ask for URLs that other users' tools then use, so its permissions are the only word on that.
 
 ## Tests
 
