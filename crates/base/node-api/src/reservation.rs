@@ -311,6 +311,12 @@ pub trait Listeners: 'static {
     fn declare(&self, _export: &str, machine: Option<Machine>) -> Result<Option<Machine>, String> {
         machine.map_or(Ok(None), |_| Err("it serves no vhost-user sockets".into()))
     }
+    /// Keeps which token the socket that serves `export` ends with, or that none is, for as long as the socket itself.
+    fn keep_owner(&self, _export: &str, _owner: Option<&crate::Grantee>) {}
+    /// What that has kept for the sockets that are open, by export.
+    fn kept_owners(&self) -> Vec<(String, Option<crate::Grantee>)> {
+        Vec::new()
+    }
     /// Whether a QEMU has the export's socket, although it may not have the disk open: over vhost-user because its guest
     /// is paused, or over NBD because it connects again only for its next request.
     fn has_qemu(&self, export: &str) -> bool;

@@ -105,8 +105,11 @@ impl SocketGrants {
         let earlier = self.owners.borrow_mut().remove(export);
         let owner = asker.filter(|_| is_new || earlier.is_some());
         let has_changed = earlier.map(|it| it.digest) != owner.as_ref().map(|it| it.digest);
-        self.owners.borrow_mut().extend(owner.map(|owner| (export.into(), owner)));
+        self.owners.borrow_mut().extend(owner.clone().map(|owner| (export.into(), owner)));
         if has_changed {
+            if let Ok(listeners) = self.sockets.listeners() {
+                listeners.keep_owner(export, owner.as_ref());
+            }
             self.given.notify();
             self.save_owners().await;
         }
@@ -120,7 +123,13 @@ impl SocketGrants {
     /// Before any socket can be asked for. A socket whose owner is unknown stays open.
     pub async fn start(self: &Rc<Self>, listeners: Rc<dyn Listeners>) {
         let body = self.file.load(&self.cx).await;
-        self.owners.replace(body.and_then(|body| codec::decode(&body).ok()).unwrap_or_default());
+        let mut owners: BTreeMap<_, _> = body.and_then(|body| codec::decode(&body).ok()).unwrap_or_default();
+        // The data directory may have been emptied or restored. It has the last word only on an earlier release's sockets.
+        let kept = BTreeMap::from_iter(listeners.kept_owners());
+        owners.retain(|export: &String, _| !kept.contains_key(export));
+        owners.iter().for_each(|(export, owner)| listeners.keep_owner(export, Some(owner)));
+        owners.extend(kept.into_iter().filter_map(|(export, owner)| Some((export, owner?))));
+        self.owners.replace(owners);
         self.cx.rt().spawn(self.clone().withdraw_sockets(listeners));
     }
 

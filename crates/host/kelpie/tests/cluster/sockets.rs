@@ -552,6 +552,26 @@ fn a_snapshots_socket_outlasts_restarts_and_never_serves_a_later_snapshot_of_its
 
 #[test]
 fn a_snapshots_socket_ends_with_its_token_once_no_vm_has_it_even_after_a_restart() {
+    end_sockets_with_their_token(|_| {});
+}
+
+/// Bug 4331.
+#[test]
+fn and_even_if_the_data_directory_has_forgotten_whose_it_is() {
+    end_sockets_with_their_token(|cluster| {
+        std::fs::remove_file(cluster.data(0).join("socket-grants")).unwrap()
+    });
+}
+
+/// As one that 0.4.0 opened.
+#[test]
+fn and_even_if_nothing_beside_it_says_whose_it_is() {
+    end_sockets_with_their_token(|cluster| {
+        drop(cluster.shell(&format!("rm {}/.*.owner", cluster.flag(0, "socket-dir"))))
+    });
+}
+
+fn end_sockets_with_their_token(while_stopped: fn(&Cluster)) {
     use crate::access::{issue, with_token};
     let (mut cluster, top) = start();
     let [unused, used, operators] =
@@ -564,6 +584,7 @@ fn a_snapshots_socket_ends_with_its_token_once_no_vm_has_it_even_after_a_restart
         with_token(&cluster, 0, &token, &give(path)).exits(0);
     }
     cluster.kill(&[0]);
+    while_stopped(&cluster);
     cluster.revive(&[0]);
     cluster.await_ok();
     let mut guest = Client::connect_unix(&used, "").unwrap();

@@ -8,6 +8,7 @@
 mod arriving;
 mod directories;
 mod note;
+mod owner;
 mod process;
 mod relays;
 mod socket;
@@ -23,7 +24,7 @@ use std::rc::Rc;
 
 use kelpie_event_loop::share_of_descriptors;
 use kelpie_node_api::{
-    DeviceAnswer, DeviceOrder, GuestSocket, Leaving, LeavingDisk, Listeners, Listening, Machine,
+    DeviceAnswer, DeviceOrder, Grantee, GuestSocket, Leaving, LeavingDisk, Listeners, Listening, Machine,
     OutagePolicy, ReservedExport, is_snapshot,
 };
 use kelpie_vhost::{Launcher, declaration};
@@ -281,6 +282,19 @@ impl Listeners for Sockets {
             note::sync_soon(path);
         }
         Ok(declaration::load(path, export))
+    }
+
+    fn keep_owner(&self, export: &str, token: Option<&Grantee>) {
+        let by_path = self.by_path.borrow();
+        let socket = by_path.values().find(|socket| socket.service().is_some_and(|it| it.export == export));
+        if let Some(Err(cause)) = socket.map(|socket| owner::store(&socket.path, export, token)) {
+            warn!(%cause, "cannot note beside a snapshot's socket which token has it");
+        }
+    }
+
+    fn kept_owners(&self) -> Vec<(String, Option<Grantee>)> {
+        let load = |socket: &Rc<Socket>| owner::load(&socket.path, &socket.service()?.export);
+        self.by_path.borrow().values().filter_map(load).collect()
     }
 
     fn has_qemu(&self, export: &str) -> bool {

@@ -244,11 +244,14 @@ pub fn store(path: &Path, value: &impl Serialize) -> io::Result<()> {
     write(&draft, &text).and_then(|()| fs::rename(&draft, path)).inspect_err(|_| _ = fs::remove_file(&draft))
 }
 
-/// On another thread, since guests mustn't wait for it.
 pub fn sync_soon(socket: &Path) {
-    let note = note_path(socket);
+    sync_file_soon(note_path(socket));
+}
+
+/// On another thread, since guests mustn't wait for it.
+pub fn sync_file_soon(file: PathBuf) {
     tokio::task::spawn_blocking(move || {
-        let synced = note.ancestors().take(2).try_for_each(|path| File::open(path)?.sync_all());
+        let synced = file.ancestors().take(2).try_for_each(|path| File::open(path)?.sync_all());
         synced.inspect_err(|cause| tracing::warn!(%cause, "a socket's settings may not outlast a power cut"))
     });
 }

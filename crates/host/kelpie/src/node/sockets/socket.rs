@@ -232,6 +232,7 @@ impl Socket {
         spawn_local(async move {
             if socket.service().is_none() {
                 declaration::remove(&socket.path);
+                super::owner::remove(&socket.path);
             }
         });
     }
