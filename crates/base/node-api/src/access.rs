@@ -73,7 +73,7 @@ impl Grantee {
     /// No token can have it.
     pub const SECRET_NAME: &str = "(secret)";
 
-    /// The cluster's secret that followed `number` others. Its URLs outlast a routine change, and end after a leak.
+    /// Any of the cluster's secrets, once `number` have been retired. Its URLs outlast a routine change, and not a leak.
     pub fn secret(number: u64) -> Self {
         let name = Self::SECRET_NAME.into();
         Self { name, digest: [0; 32], epoch: number, prefix: None, expires: None, tenant: None }

@@ -28,7 +28,8 @@ pub(super) struct Caller {
 pub(super) enum Source {
     /// An epoch that has the token.
     Epoch(u64),
-    /// It is derived from the cluster's secret that followed this many others.
+    /// It is derived from one of the cluster's secrets, when so many had been retired. Which one doesn't matter: a new
+    /// secret can leak too, and be replaced before it is ever retired.
     Secret(u64),
 }
 

@@ -82,8 +82,8 @@ impl Guard {
 
     fn find_secret(self: &Arc<Self>, is_it: impl Fn(&KnownToken) -> bool) -> Option<Caller> {
         let keys = self.keys.current();
-        let (token, number) = keys.built_in.iter().zip(keys.retired..).find(|(it, _)| is_it(it))?;
-        Some(Caller { guard: self.clone(), token: token.clone(), source: Source::Secret(number) })
+        let token = keys.built_in.iter().find(|it| is_it(it))?.clone();
+        Some(Caller { guard: self.clone(), token, source: Source::Secret(keys.retired) })
     }
 
     /// A dashboard's key stands for whoever asked for it, as a viewer, and so ends with their token or secret.
@@ -172,7 +172,7 @@ async fn admit<N: Control>(
     entry: &mut Entry,
 ) -> Result<(Caller, Request), Fault> {
     let (mut head, body) = request.into_parts();
-    let caller = guard.identify(&head).await?;
+    let mut caller = guard.identify(&head).await?;
     entry.who.clone_from(&caller.token.info.name);
     caller.check_exists()?;
     connection.note_token(&caller.token);
@@ -194,6 +194,14 @@ async fn admit<N: Control>(
             .run(link.refresh_tokens())
             .await
             .or_else(|fault| caller.check_exists().and(Err(fault)))?;
+    }
+    let is_changing_secret =
+        matches!(caller.source, Source::Secret(_)) && guard.keys.current().built_in.len() > 1;
+    if is_changing_secret && policy::gives_access(route) {
+        // This node may have yet to hear of a change after a leak, which would then end what is given now. The secret
+        // needs no voters, so it goes on without them.
+        let _ = link.refresh_tokens().await;
+        caller = guard.identify(&head).await?;
     }
     caller.check()?;
     if connection.silent_for() > DELAY_MAX {

@@ -48,6 +48,11 @@ pub(super) fn needs_voters(route: &str) -> bool {
     route != "/v1/node/disk-metrics"
 }
 
+/// Whether the call gives something that ends with the caller's token or secret.
+pub(super) fn gives_access(route: &str) -> bool {
+    matches!(route, "/v1/disks/{name}/url" | "/v1/exports/{export}/transfer")
+}
+
 /// `parameter` is the one in the call's path, decoded.
 pub(super) fn check_call(
     caller: &TokenInfo,
