@@ -430,6 +430,11 @@ impl Membership {
         self.0.ledger().retired_secrets.clone()
     }
 
+    /// Likewise the digests of its tokens.
+    pub fn token_digests(&self) -> Vec<[u8; 32]> {
+        self.0.ledger().tokens.values().map(|token| token.digest).collect()
+    }
+
     /// Retires every secret but the newest, which each member that answers or is up must have.
     pub async fn change_secret(&self, why: SecretChange, seen: OrderTicket) -> Result<(), RequestError> {
         self.0.request(self.0.draft_change_of_secret(why).await?, seen).await

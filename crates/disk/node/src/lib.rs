@@ -257,6 +257,16 @@ impl Node {
         self.parts.sockets.start(listeners, remembered);
     }
 
+    /// To be called before any token is used. `stored` are the digests of those that the node had before it joined, and
+    /// `held` gives its secrets, oldest first.
+    pub async fn watch_secret(
+        &self,
+        stored: Vec<[u8; 32]>,
+        held: impl Fn() -> Vec<kelpie_epoch::SecretId> + 'static,
+    ) {
+        self.parts.lost_secret.start(stored.into_iter().collect(), held).await;
+    }
+
     /// To be called before any URL is opened.
     pub fn limit_url_connections(&self, limit: usize) {
         self.parts.urls.limit_connections(limit);

@@ -3,6 +3,7 @@
 pub(crate) mod arrivals;
 pub(crate) mod devices;
 pub(crate) mod grants;
+pub(crate) mod lost_secret;
 pub(crate) mod machines;
 mod note_file;
 pub(crate) mod reservations;

@@ -6,6 +6,7 @@ use kelpie_epoch::{Feature, TokenRecord, TokenRole, View};
 use kelpie_membership::Request;
 use kelpie_node_api::{Error, KnownToken, Refusal, Role, TokenInfo, TokenList};
 
+use crate::access::lost_secret::LostSecret;
 use crate::wiring::context::Context;
 
 /// Every node writes them all with each epoch. This allows one for each of 1,000 hosts, and as many again.
@@ -22,28 +23,29 @@ fn check_room(view: &View, name: &str) -> Result<(), Refusal> {
     }
 }
 
+/// Returns once the view has every epoch that was decided before this was called. Only a decision shows that, so it
+/// revokes a name that no token can have.
+pub(super) async fn catch_up_with_voters(cx: &Context) -> Result<(), Error> {
+    let nothing = Request::SetToken { name: format!("({})", cx.rt().random()), record: None };
+    cx.request(nothing, cx.peers.view().number.into()).await
+}
+
 /// Creates, revokes and lists tokens. The epoch has their state.
 pub(crate) struct Tokens {
     cx: Rc<Context>,
+    lost_secret: Rc<LostSecret>,
 }
 
 impl Tokens {
-    pub fn new(cx: &Rc<Context>) -> Rc<Self> {
-        Rc::new(Self { cx: cx.clone() })
-    }
-
-    /// Returns once the view has every epoch that was decided before this was called. Only a decision shows that, so it
-    /// revokes a name that no token can have.
-    async fn catch_up_with_voters(&self) -> Result<(), Error> {
-        let nothing = Request::SetToken { name: format!("({})", self.cx.rt().random()), record: None };
-        self.cx.request(nothing, self.cx.peers.view().number.into()).await
+    pub fn new(cx: &Rc<Context>, lost_secret: &Rc<LostSecret>) -> Rc<Self> {
+        Rc::new(Self { cx: cx.clone(), lost_secret: lost_secret.clone() })
     }
 
     pub async fn order_token(&self, token: KnownToken, epoch_seen: u64) -> Result<(), Error> {
         let KnownToken { digest, info: TokenInfo { name, role, node, prefix, expires, suspended: _ } } =
             token;
         if check_room(&self.cx.peers.view(), &name).is_err() {
-            self.catch_up_with_voters().await?;
+            catch_up_with_voters(&self.cx).await?;
         }
         let view = self.cx.peers.view();
         check_room(&view, &name)?;
@@ -81,6 +83,11 @@ impl Tokens {
         let view = self.cx.peers.view();
         let record = view.tokens.get(name).ok_or(Refusal::NoSuchToken)?;
         if !record.role.is_suspended() {
+            if self.lost_secret.doubts(&view, record) {
+                let why = "its secret was lost, and the voters have yet to suspend it, which takes format 12; try again, \
+                    or revoke it and make another";
+                return Err(Refusal::NotReady { why: why.into() }.into());
+            }
             return Ok(());
         }
         let record =
@@ -104,7 +111,7 @@ impl Tokens {
         };
         let known = |(name, record): (&String, &TokenRecord)| {
             let TokenRecord { digest, role, node, prefix, expires } = record.clone();
-            let suspended = role.is_suspended();
+            let suspended = role.is_suspended() || self.lost_secret.doubts(&view, record);
             let role = match role {
                 TokenRole::Viewer | TokenRole::SuspendedViewer => Role::Viewer,
                 TokenRole::VmHost | TokenRole::SuspendedVmHost => Role::VmHost,

@@ -11,6 +11,7 @@ use kelpie_node_api::UrlTemplate;
 use crate::access::arrivals::Arrivals;
 use crate::access::devices::Devices;
 use crate::access::grants::Grants;
+use crate::access::lost_secret::LostSecret;
 use crate::access::machines::Machines;
 use crate::access::reservations::Reservations;
 use crate::access::snapshot_sockets::SnapshotSockets;
@@ -47,6 +48,7 @@ use crate::wiring::context::Context;
 pub(crate) struct Parts {
     pub nameless: Rc<Nameless>,
     pub disks: Rc<Disks>,
+    pub lost_secret: Rc<LostSecret>,
     pub tokens: Rc<Tokens>,
     pub urls: Rc<Urls>,
     pub sockets: Rc<Sockets>,
@@ -82,7 +84,8 @@ impl Parts {
     pub fn new(cx: &Rc<Context>, url_template: Option<UrlTemplate>, scrub_period: Duration) -> Self {
         let nameless = Nameless::new(cx);
         let disks = Disks::new(cx, &nameless);
-        let tokens = Tokens::new(cx);
+        let lost_secret = LostSecret::new(cx);
+        let tokens = Tokens::new(cx, &lost_secret);
         let grants = Grants::new(cx);
         let urls = Urls::new(cx, &tokens, &grants, url_template);
         let sockets = Sockets::new(cx, &nameless);
@@ -118,6 +121,7 @@ impl Parts {
         Self {
             nameless,
             disks,
+            lost_secret,
             tokens,
             urls,
             sockets,

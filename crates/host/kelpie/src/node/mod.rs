@@ -118,6 +118,8 @@ pub async fn run(rt: Rt, mut settings: Settings) -> Result {
     };
     settings.name = opening.name().into();
     calls.set_stored_epoch(opening.membership().history().newest);
+    let (stored_tokens, held_secrets) =
+        (opening.membership().token_digests(), secrets::ids_in(keyring.clone()));
     let secrets =
         secrets::Secrets::new(&settings.secret_file, keyring.clone(), api.keys(), opening.membership())?;
     let (following, without_secret) = secrets.follow().remote_handle();
@@ -146,6 +148,7 @@ pub async fn run(rt: Rt, mut settings: Settings) -> Result {
         node.limit_url_connections(url_connections_max);
         exports.finish(node.clone());
         node.serve_sockets(sockets.clone()).await;
+        node.watch_secret(stored_tokens, held_secrets).await;
         rt.spawn(node.clone().watch_event_loop());
         let caller = node.clone();
         rt.spawn(network.keep_connected(move || caller.peers_of_guests()));

@@ -37,6 +37,11 @@ pub fn read_keyring(path: &Path) -> Result<Keyring> {
     Ok(keyring)
 }
 
+/// Gives those that it has at each call, oldest first.
+pub fn ids_in(keyring: Keyring) -> impl Fn() -> Vec<SecretId> {
+    move || keyring.secrets().iter().map(id_of).collect()
+}
+
 pub struct Secrets {
     path: PathBuf,
     keyring: Keyring,

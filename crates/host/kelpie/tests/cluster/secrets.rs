@@ -196,6 +196,90 @@ fn a_change_after_a_leak_ends_every_token_and_url_and_no_vm() {
     vm.finish();
 }
 
+/// Bug 4332.
+#[test]
+fn no_url_of_a_new_secret_outlasts_a_change_after_a_leak() {
+    let cluster = start(3);
+    cluster.run("disk create a --size 1M");
+    cluster.run("snapshot create a@s");
+    // The first leaks as it is handed out, and is replaced by the second.
+    let exports = [0, 1].map(|_| {
+        cluster.shell("$KELPIE secret >secret.new; cp secret.new newer");
+        give_new_secret(&cluster, &cluster.all());
+        for node in cluster.all() {
+            until(
+                "the new secret",
+                || status_with(&cluster, node, "KELPIE_SECRET_FILE=newer"),
+                |it| !it.stdout.is_empty(),
+            );
+        }
+        let api = cluster.flag(0, "api");
+        let url =
+            cluster.shell(&format!("$KELPIE --secret-file newer --api {api} --json disk url a@s")).json();
+        let export = url["export"].as_str().unwrap().to_owned();
+        cluster.try_connect(0, &export).unwrap();
+        export
+    });
+    cluster.run("cluster change-secret --leaked");
+    let fresh = cluster.export(0, "a@s");
+    for export in &exports {
+        let refusal = || cluster.try_connect(0, export).err().unwrap_or_default();
+        until("a URL from before the change to end", refusal, |why| why.contains("has ended"));
+    }
+    cluster.try_connect(0, &fresh).unwrap();
+}
+
+/// Bug 4333.
+#[test]
+fn tokens_are_suspended_when_a_lost_secret_is_replaced_but_not_for_one_hosts_wrong_file_nor_again_later() {
+    let mut cluster = start(3);
+    let (old, all) = (issue(&cluster, "old --role viewer"), cluster.all());
+    let call = |cluster: &Cluster, node, token: &str| {
+        let url = format!("https://{}/v1/node", cluster.flag(node, "api"));
+        cluster.try_shell(&format!("curl -sS --noproxy '*' --insecure --oauth2-bearer {token} {url}")).stdout
+    };
+    let await_service = |cluster: &Cluster, token: &str| {
+        for node in cluster.all() {
+            until("the token to be taken", || call(cluster, node, token), |it| it.contains("viewer"));
+        }
+    };
+    for &node in &all {
+        until(
+            "the secret to be noted",
+            || cluster.files(node, "secret-id"),
+            |files| files.iter().any(|it| it.ends_with("secret-id")),
+        );
+    }
+    cluster.stop(2);
+    cluster.shell("$KELPIE secret >secret-2");
+    cluster.spawn(2);
+    until(
+        "it to run",
+        || status_with(&cluster, 2, "KELPIE_SECRET_FILE=secret-2"),
+        |it| !it.stdout.is_empty(),
+    );
+    cluster.kill(&[2]);
+    cluster.shell("cp secret secret-2");
+    cluster.revive(&[2]);
+    await_service(&cluster, &old);
+
+    all.iter().for_each(|&node| cluster.stop(node));
+    cluster.shell("$KELPIE secret >secret; for node in 0 1 2; do cp secret secret-$node; done");
+    cluster.revive(&all);
+    for &node in &all {
+        let reply = call(&cluster, node, &old);
+        assert!(!reply.contains("viewer"), "a token outlasted its secret: {reply}");
+        until("the token to be suspended", || call(&cluster, node, &old), |it| it.contains("suspended"));
+    }
+    cluster.await_ok();
+    let new = issue(&cluster, "new --role viewer");
+    cluster.stop(1);
+    cluster.revive(&[1]);
+    await_service(&cluster, &new);
+    until("its confirmation", || cluster.try_via(0, "token confirm old"), |it| it.code == Some(0));
+    await_service(&cluster, &old);
+}
+
 /// Gives a cluster whose folders have gone back to before a change of its secret, and a token from before both.
 fn restore_to_before_a_change() -> (Cluster, String) {
     let mut cluster = start(3);
