@@ -4,7 +4,7 @@ Status: partly fixed.
 
 Harm: security.
 
-Known issue: If a node is cut off when you revoke a token, that token's open transfers and NBD connections stay open there until the node hears of it, and the token can still read that node's disk counters. Before `cluster upgrade`, such a node also accepts new calls with it. After a revocation, stop any node that `status` shows as down.
+Known issue: A node that is cut off when you revoke a token still shows it that node's disk counters, and takes up to 40 s to close its open transfers and NBD connections. If that matters, stop any node that `status` shows as down.
 
 ## How it showed
 
@@ -29,15 +29,17 @@ That had been turned down because hooks and the dashboard would stop with the vo
 A node runs one check at a time for all its waiting calls, 4 ms apart at least, so a tenant can't make it send the voters more than 250 a second. On six local nodes, on three cores of a busy machine, the median of 200 calls of `GET /v1/node` was 2.6 ms with a check and 1.5 without, at 20 ms apart. Back to back it was 4.9 and 0.2. That is one run, and no large cluster has been measured.
 A tenant's wait takes one of its share of the calls.
 
-## What is left
+**Open connections** were at first left alone, since closing them fails tools in an outage of the voters. Now a node asks every 5 s while a token has a connection there, and closes them all after 25 s with no answer (`node/access/grants.rs`). So a shorter outage costs a tool nothing, and a longer one costs a tool on a token its connection. VMs' connections and the secret's aren't among them. The check is also made [in format 11](4334-node-that-missed-the-upgrade-takes-a-revoked-token.md).
 
-A connection that is open isn't checked again. Its node learns of the revocation from any peer that knows, so this takes a node whose keepers are cut off with it, or reads of a snapshot that it can serve on its side.
-Closing connections when the voters fall silent would fail every tool and mirror in such an outage, and make I/O depend on the voters.
+## What is left, and why it must be
 
-Nor is `GET /v1/node/disk-metrics` checked. At first it was, and `a_hung_disk_is_first_in_top_and_only_a_token_sees_its_name_in_metrics` failed: monitoring went blind in the very outage that it should report.
+Both follow from the two runs above, which the node can't tell apart.
+
+- **Those seconds.** To serve nothing after `token revoke` has returned, either each request must wait for the voters, or the revocation must wait for every node or for a lease. The first fails a tool at each hiccup. The second rests on clocks, or lets one dead host block a revocation.
+- **`GET /v1/node/disk-metrics`.** It must answer a good token while the voters are down, so it must answer a revoked one. Checking it was tried, and `a_hung_disk_is_first_in_top_and_only_a_token_sees_its_name_in_metrics` failed: monitoring went blind in the very outage that it should report.
 
 ## Tests
 
 `a_revocation_holds_at_a_node_that_is_cut_off` is now a plain test, and asks what the API asks. `a_revocation_holds_at_once_at_every_node_while_they_are_kept_busy_with_checks` races 28 callers with a revocation.
 `a_vm_needs_no_voters_while_a_tokens_url_does` and, on real nodes, `a_node_that_hears_no_voters_takes_the_secret_and_no_token` hold the limits. The model is `revocations.rs`, which needs each of its four rules.
-`a_revocation_ends_a_connection_at_a_node_that_hears_no_voters` is expected to fail.
+`a_revocation_ends_a_connection_at_a_node_that_hears_no_voters` is now a plain test, and `silent_voters_end_no_connection_of_a_vm_or_of_the_secret_and_a_tokens_only_after_a_while` holds its cost. `a_node_that_hears_no_voters_shows_its_disks_counters_to_no_token` is expected to fail.

@@ -3,6 +3,8 @@
 //!
 //! A check needs less than a decision does: a majority in any incarnation, and no drive. So tokens work after a power
 //! cut, and while agreement waits. `crates/testing/model/src/revocations.rs` has its rules.
+//!
+//! It is made in every format, since a node that is cut off can't know that the cluster hasn't been upgraded.
 
 use std::cell::Cell;
 use std::rc::Rc;
@@ -61,9 +63,6 @@ pub fn suspension(ledger: &Ledger) -> Option<Amendment> {
 
 impl Node {
     pub async fn check_tokens(self: &Rc<Self>) -> Result<(), RequestError> {
-        if !self.ledger().allows(Feature::FreshTokens) {
-            return Ok(());
-        }
         let (checks, rt) = (&self.token_checks, &self.env.rt);
         let earlier = checks.begun.get();
         let checking = async {
@@ -117,6 +116,12 @@ impl Node {
         let reply = self.ask_repeatedly(&self.address_of(voter), Ask::Doubts).await?;
         match reply.body {
             Answer::Doubts(doubts) if reply.from.node == voter.id => Some((reply.from, doubts)),
+            // A voter of 0.3.0 can't read the question, but its reply names its epoch. The upgrade needs it gone.
+            Answer::Misdirected
+                if reply.from.node == voter.id && !self.ledger().allows(Feature::FreshTokens) =>
+            {
+                Some((reply.from, Doubts { is_on_copy: false, has_pending_change: false }))
+            }
             _ => None,
         }
     }

@@ -17,6 +17,11 @@ use crate::wiring::context::Context;
 /// A timer will do. While a connection is open nobody else can have its disk without ending it, so it learns nothing new.
 const LOOK_EVERY: Duration = Duration::from_secs(1);
 
+/// A node that is cut off hears of no revocation, so it asks the voters for as long as a token has a connection.
+const ASK_VOTERS_EVERY: Duration = Duration::from_secs(5);
+/// By then any request that needs the cluster has failed too, so a shorter outage costs a tool nothing.
+const VOTERS_SILENCE_MAX: Duration = kelpie_node_api::PATIENCE;
+
 /// The connections that rest on a token or a secret.
 pub(crate) struct Grants {
     cx: Rc<Context>,
@@ -94,7 +99,7 @@ impl Grants {
     pub async fn withdraw(&self, on_new_tokens: impl Fn()) {
         self.given.notified().await;
         // Apart, since a revocation must not wait for the catalog.
-        futures::join!(self.follow_tokens(on_new_tokens), self.follow_renames());
+        futures::join!(self.follow_tokens(on_new_tokens), self.follow_renames(), self.follow_voters());
     }
 
     async fn follow_tokens(&self, on_new_tokens: impl Fn()) {
@@ -107,6 +112,23 @@ impl Grants {
             }
             self.open.borrow_mut().retain(|it| !it.right.is_closed() && self.is_in_force(&it.grantee));
             let _ = self.cx.rt().timeout(LOOK_EVERY, views.changed()).await;
+        }
+    }
+
+    /// No VM's connection is among these, and the secret's need no voters.
+    async fn follow_voters(&self) {
+        let is_tokens = |it: &Connection| it.grantee.secret_number().is_none();
+        let mut silent_since = None;
+        loop {
+            self.cx.rt().sleep(ASK_VOTERS_EVERY).await;
+            let asked = self.cx.rt().now();
+            let has_any = self.open.borrow().iter().any(is_tokens);
+            if !has_any || Box::pin(self.cx.membership.check_tokens()).await.is_ok() {
+                silent_since = None;
+            } else if self.cx.rt().now() - *silent_since.get_or_insert(asked) >= VOTERS_SILENCE_MAX {
+                tracing::warn!("closing the tokens' connections, since no majority of the voters answers");
+                self.open.borrow_mut().retain(|it| !is_tokens(it));
+            }
         }
     }
 

@@ -375,6 +375,19 @@ fn a_revoked_token_stays_out_after_a_restore() {
     }
 }
 
+// Known issue: bug 2487.
+#[test]
+#[should_panic(expected = "a token that may have been revoked reads the counters")]
+fn a_node_that_hears_no_voters_shows_its_disks_counters_to_no_token() {
+    let mut cluster = Cluster::start(3);
+    let token = issue(&cluster, "monitor --role viewer");
+    cluster.freeze(&[1, 2]);
+    let (status, _) =
+        crate::tickets::caller(&cluster, 0).with_token(&token).call("GET", "/v1/node/disk-metrics", "");
+    cluster.thaw(&[1, 2]);
+    assert_ne!(status, 200, "a token that may have been revoked reads the counters");
+}
+
 /// Bug 2487.
 #[test]
 fn a_node_that_hears_no_voters_takes_the_secret_and_no_token() {

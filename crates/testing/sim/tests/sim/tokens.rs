@@ -213,9 +213,8 @@ fn a_vm_needs_no_voters_while_a_tokens_url_does() {
     });
 }
 
-// Known issue: bug 2487.
+/// Bug 2487.
 #[test]
-#[should_panic(expected = "a revoked token's connection is still served")]
 fn a_revocation_ends_a_connection_at_a_node_that_hears_no_voters() {
     Cluster::simulate(1, Layout::of(5), async |cluster| {
         drop(create(&cluster, "a", 4).await);
@@ -230,6 +229,50 @@ fn a_revocation_ends_a_connection_at_a_node_that_hears_no_voters() {
         revoke_token(&cluster).await;
         let ending = cluster.rt().timeout(secs(60), kelpie_node_api::Volume::withdrawal(&handle)).await;
         assert!(ending.is_ok(), "a revoked token's connection is still served");
+    });
+}
+
+#[test]
+fn silent_voters_end_no_connection_of_a_vm_or_of_the_secret_and_a_tokens_only_after_a_while() {
+    Cluster::simulate(1, Layout::of(5), async |cluster| {
+        let guest = create_reserved(&cluster, "vm", 4).await;
+        execute(&cluster, "a", DiskCommand::Create { size: SIZE }).await;
+        snapshot(&cluster, "a", "s").await;
+        make_token(&cluster).await;
+        let (server, KnownToken { digest, info }) = (cluster.server(4), token(0));
+        let grantee =
+            Grantee { name: info.name, digest, epoch: 0, prefix: None, expires: None, tenant: None };
+        let open = async |grantee| {
+            server.call(async |node| node.open_for("a@s", grantee).await).await.unwrap().unwrap()
+        };
+        let (tokens, secrets) = (open(grantee).await, open(Grantee::secret(0)).await);
+        let has_ended = async |handle| {
+            cluster.rt().timeout(secs(1), kelpie_node_api::Volume::withdrawal(handle)).await.is_ok()
+        };
+        for (outage, ends_tokens) in [(15, false), (15, false), (60, true)] {
+            cluster.halt_agreement(true);
+            cluster.sleep(secs(outage)).await;
+            write_block(&guest, 0, outage).await;
+            cluster.halt_agreement(false);
+            cluster.sleep(secs(15)).await;
+            assert_eq!([has_ended(&tokens).await, has_ended(&secrets).await], [ends_tokens, false]);
+        }
+    });
+}
+
+/// Bug 4334.
+#[test]
+fn a_revocation_holds_at_a_node_that_has_missed_the_upgrade() {
+    Cluster::simulate(1, Layout { newest_format: 11, ..Layout::of(5) }, async |cluster| {
+        make_token(&cluster).await;
+        assert_eq!(takes_token(&cluster, 4).await, Some(true));
+        // It can't tell what the others do from here on.
+        cluster.machine(4).set_isolated(true);
+        revoke_token(&cluster).await;
+        assert_eq!(takes_token(&cluster, 4).await, None, "a node that is cut off still takes the token");
+        cluster.machine(4).set_isolated(false);
+        cluster.sleep(secs(1)).await;
+        assert_eq!(takes_token(&cluster, 4).await, Some(false));
     });
 }
 
@@ -304,14 +347,12 @@ fn a_revoked_token_stays_out_when_every_host_goes_back_whole() {
 }
 
 #[test]
-fn before_the_upgrade_a_token_needs_no_voters_and_a_leak_is_refused_with_the_steps_by_hand() {
+fn before_the_upgrade_a_leak_is_refused_with_the_steps_by_hand() {
     let layout = Layout { newest_format: 11, ..Layout::of(5) };
     Cluster::simulate(1, layout, async |cluster| {
         make_token(&cluster).await;
         let outcome = cluster.server(0).administer(ClusterCommand::ChangeLeakedSecret).await.unwrap();
         assert!(outcome.unwrap_err().to_string().contains("revoke every token"));
-        cluster.halt_agreement(true);
-        assert_eq!(takes_token(&cluster, 4).await, Some(true));
     });
 }
 
