@@ -72,7 +72,8 @@ pub async fn prepare_to_plug(owner: &str, socket: &GuestSocket) -> bool {
         }
         let domain = Domain::parse(&xml)?;
         declare_machine(&domain, socket)?;
-        run::add_mark(&domain, &socket.path).await.map(|()| true)
+        run::add_mark(&domain, &socket.path).await?;
+        folder::prepare_to_plug(path, &domain).map(|()| true)
     };
     name_at(&socket.path).is_some()
         && rustix::process::geteuid().is_root()
@@ -94,11 +95,14 @@ fn read_xml() -> Result<String> {
 async fn hook(target: &Target, operation: &str, xml: &str) -> Result {
     if operation == "release" {
         let domain = Domain::parse(xml)?;
-        let sockets = Running::take(&domain)?.map(|running| running.sockets).unwrap_or_default();
-        if !sockets.is_empty() || !domain.disks.is_empty() {
-            release::release(&own_node::client(target).await?, &domain, sockets).await?;
+        let mut sockets = Running::take(&domain)?.map(|running| running.sockets).unwrap_or_default();
+        sockets.extend(domain.disks.iter().map(|disk| disk.socket.path.clone()));
+        if sockets.is_empty() {
+            return Ok(());
         }
-        return Ok(());
+        // Each is done although the other fails.
+        let parked = folder::park(&sockets, &domain);
+        return release::release(&own_node::client(target).await?, &domain, sockets).await.and(parked);
     }
     if operation == "reconnect" && xml.contains(SUFFIX) {
         // For a run that began with no Kelpie disk, or whose naming was lost.
@@ -133,7 +137,7 @@ async fn start(client: &Client, domain: &Domain<'_>) -> Result {
     Running { origin, sockets: domain.disks.iter().map(|disk| disk.socket.path.clone()).collect() }
         .store(domain)?;
     let node = client.about().await?.name;
-    domain.disks.iter().try_for_each(|disk| folder::prepare_for(Path::new(&disk.socket.path), domain))?;
+    folder::prepare_all(domain)?;
     let declare_machines = || domain.disks.iter().try_for_each(|disk| declare_machine(domain, &disk.socket));
     if origin == Origin::Migration {
         arrival::receive(client, domain, earlier_run, &node).await?;

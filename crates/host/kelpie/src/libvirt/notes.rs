@@ -26,8 +26,33 @@ pub trait Note: Serialize + DeserializeOwned {
     }
 
     fn load(domain: &Domain) -> Result<Option<Self>> {
-        let path = Self::path(domain);
-        read_if_there(&path)?.map(|text| serde_json::from_str(&text).on("parse", &path)).transpose()
+        Self::load_from(&Self::path(domain))
+    }
+
+    fn load_from(path: &Path) -> Result<Option<Self>> {
+        read_if_there(path)?.map(|text| serde_json::from_str(&text).on("parse", path)).transpose()
+    }
+
+    /// Those of all other domains.
+    fn of_others(domain: &Domain) -> Result<Vec<Self>> {
+        let (folder, mut all) = (Path::new(Self::FOLDER), Vec::new());
+        for entry in fs::read_dir(folder).on("list", folder)? {
+            let path = entry.on("list", folder)?.path();
+            if path.extension().is_some_and(|it| it == "json") && path != Self::path(domain) {
+                all.extend(Self::load_from(&path)?);
+            }
+        }
+        Ok(all)
+    }
+
+    /// Until it is dropped, no other call of the hook has this lock. Only root can open what it is on.
+    fn lock() -> Result<File> {
+        let lock = || -> io::Result<File> {
+            DirBuilder::new().recursive(true).mode(0o700).create(Self::FOLDER)?;
+            let folder = File::open(Self::FOLDER)?;
+            folder.lock().map(|()| folder)
+        };
+        lock().on("lock", Path::new(Self::FOLDER))
     }
 
     fn take(domain: &Domain) -> Result<Option<Self>> {

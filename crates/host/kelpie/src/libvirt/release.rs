@@ -14,10 +14,9 @@ use super::{folder, insist};
 use crate::error::{Context, Result};
 use crate::node::noted;
 
-/// `sockets` are those that it started with. Others may have been plugged in and out beside them.
+/// `sockets` are those that it started or ended with. Others may have been plugged in and out beside them.
 pub async fn release(client: &Client, domain: &Domain<'_>, sockets: Vec<String>) -> Result {
-    let mut paths =
-        BTreeSet::from_iter(domain.disks.iter().map(|disk| disk.socket.path.clone()).chain(sockets));
+    let mut paths = BTreeSet::from_iter(sockets);
     for path in paths.clone() {
         paths.extend(folder::sockets_beside(Path::new(&path))?);
     }

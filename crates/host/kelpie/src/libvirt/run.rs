@@ -44,7 +44,7 @@ impl Note for Expected {
 #[derive(Serialize, Deserialize)]
 pub struct Running {
     pub origin: Origin,
-    /// Those that it started with, which may since have been unplugged.
+    /// Those that it started with or was given since, which may have been unplugged.
     pub sockets: Vec<String>,
 }
 

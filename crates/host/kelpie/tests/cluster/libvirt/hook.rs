@@ -35,6 +35,61 @@ fn a_domain_starts_again_with_another_user_and_a_remade_snapshot() {
     assert_eq!(hosts.boot(0).read().unwrap(), "template\n");
 }
 
+/// Bug 4335.
+#[test]
+fn no_later_user_of_a_stopped_domains_group_reaches_the_sockets_that_it_left() {
+    let Some(hosts) = Hosts::start() else { return };
+    let folder = format!("{}/sockets/web1", hosts.folder.path().display());
+    let can_enter = || {
+        let look = format!(
+            "setpriv --reuid vm-web1 --regid vm-web1 --clear-groups test -S {folder}/image@v1.kelpie"
+        );
+        hosts.shell(0, &format!("{look} && echo yes || echo no")) == "yes\n"
+    };
+    let without_snapshot = |xml: String| xml.replace("web1/image@v1.kelpie", "web1/spare.kelpie");
+    hosts.cluster.run("disk create spare --size 1M");
+    hosts.define(0, "web1", 1);
+    hosts.virsh(0, "start web1 --paused");
+    assert!(can_enter());
+    hosts.virsh(0, "destroy web1");
+    assert!(!can_enter(), "a stopped domain's group still reaches its snapshot");
+
+    // Another domain gets nothing by taking the folder, and the first still starts beside what it has left.
+    hosts.define_as(0, "heir", 2, without_snapshot);
+    hosts.try_virsh(0, "start heir --paused").exits(1).says("give it a folder of its own");
+    assert!(!can_enter());
+    hosts.define_as(0, "web1", 1, without_snapshot);
+    hosts.virsh(0, "start web1 --paused");
+    assert!(can_enter());
+
+    // As after the host's crash. The next domain with that group is the first that could do harm.
+    hosts.skip_hook(0, "release");
+    hosts.virsh(0, "destroy web1");
+    hosts.shell(0, "rm /run/kelpie-libvirt/running/*");
+    for disk in ["web1", "data", "spare"] {
+        until(
+            "the detach",
+            || hosts.cluster.try_run(&format!("disk detach {disk} --node n0")),
+            |it| it.code == Some(0),
+        );
+    }
+    hosts.define_as(0, "heir", 2, |xml| xml.replace("sockets/web1/", "sockets/heir/"));
+    hosts.virsh(0, "start heir --paused");
+    assert!(!can_enter(), "a crashed domain's group still reaches its snapshot");
+    hosts.virsh(0, "destroy heir");
+
+    hosts.shell(0, "rm /run/kelpie-libvirt/running/*");
+    for disk in ["web1", "data", "image@v1"] {
+        until(
+            "the detach",
+            || hosts.cluster.try_run(&format!("disk detach {disk} --node n0 --force")),
+            |it| it.code == Some(0),
+        );
+    }
+    hosts.define_as(0, "heir", 2, without_snapshot);
+    hosts.virsh(0, "start heir --paused");
+}
+
 /// Bugs 1818 and 1819.
 #[test]
 fn the_hook_goes_by_the_packages_settings_and_not_by_a_trial_cluster() {
