@@ -207,6 +207,26 @@ fn a_migration_can_be_called_off_until_its_destination_writes() {
     });
 }
 
+/// Bug 4336.
+#[test]
+fn an_idle_source_learns_of_growth_after_a_migration_that_took_its_log_was_called_off() {
+    Cluster::simulate(1, Layout::of(5), async |cluster| {
+        let (_, source) = start_vm(&cluster, OutagePolicy::Wait).await;
+        let destination = connect(&cluster, 1, &migrate_to(&cluster, 1).await).await;
+        let paused = cluster.server(0).process;
+        paused.pause();
+        assert_eq!(read_number(&destination, 0).await, 1);
+        paused.resume();
+        drop(destination);
+        cluster.until_healthy(RECOVERY).await;
+        detach_gently(&cluster, 1).await;
+        cluster.sleep(secs(5)).await;
+        cluster.server(1).execute("vm", DiskCommand::Resize { size: 2 * SIZE }).await.unwrap();
+        let size = source.request(async |connection| kelpie_node_api::Volume::info(&*connection).size).await;
+        assert_eq!(size, 2 * SIZE, "the connection doesn't know that it has been outgrown");
+    });
+}
+
 #[test]
 fn a_source_stays_ended_when_its_destination_is_detached_and_attach_gives_it_a_new_export() {
     for owner in [Some("uuid"), None] {
