@@ -180,7 +180,7 @@ fn families_catch(rule: Rule, expected: &str, script: fn()) {
 
 #[test]
 fn ignore_pending_snapshots() {
-    script_catches(
+    families_catch(
         Rule::IgnorePendingSnapshots,
         UNREADABLE,
         families::a_groups_pending_snapshot_keeps_what_its_disk_inherited,
@@ -198,7 +198,7 @@ fn ask_released_parents() {
 
 #[test]
 fn compare_only_neighbours() {
-    script_catches(
+    families_catch(
         Rule::CompareOnlyNeighbours,
         WRONG_BILL,
         families::blocks_that_a_rollback_gives_up_between_two_snapshots_are_billed_once,
@@ -240,6 +240,12 @@ fn unpaced_recovery_on_the_heartbeats_path() {
 #[test]
 fn move_drops_grown_copy() {
     script_catches(Rule::MoveDropsGrownCopy, MISSING, many_drives::drain_under_load);
+}
+
+#[test]
+fn judge_lagging_copies() {
+    let script = crate::false_losses::damage_in_a_block_that_was_replaced_while_its_holder_was_away_is_not_called_a_loss;
+    script_catches(Rule::JudgeLaggingCopies, "no node has intact", script);
 }
 
 #[test]
