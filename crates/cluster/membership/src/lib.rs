@@ -244,6 +244,11 @@ impl Membership {
         !self.0.is_proven()
     }
 
+    /// The epoch in which the node's entry last changed, or 0 if it isn't listed.
+    pub fn last_change_of(&self, node: NodeId) -> u64 {
+        self.0.ledger().changed(node)
+    }
+
     /// Whether it has met an epoch that may have replaced its own. It must serve nothing.
     pub fn is_contested(&self) -> bool {
         self.0.is_contested()
@@ -428,6 +433,11 @@ impl Membership {
     /// Unlike a view, this has the stored epoch's before the node has joined.
     pub fn retired_secrets(&self) -> Arc<RetiredSecrets> {
         self.0.ledger().retired_secrets.clone()
+    }
+
+    /// Likewise the digests of its tokens.
+    pub fn token_digests(&self) -> Vec<[u8; 32]> {
+        self.0.ledger().tokens.values().map(|token| token.digest).collect()
     }
 
     /// Retires every secret but the newest, which each member that answers or is up must have.
