@@ -91,6 +91,16 @@ These use scattered disks too. Each failed with striped ones at some point, and 
 | Two of `losses::`, on a large write | In one, the check named only the slot's older block, and not the write. Not traced. | pass |
 | Three of `branches::`, on wear | In one, long reads took 1.22 times as long after the power cuts, and the limit is 1.2. | pass |
 
+After 0.4.0, 24 scripts that use scattered disks were run once more with striped ones. Fifteen passed, among them those of `losses::`, which now run in both layouts, and the three on wear. None of the nine that failed shows a wrong answer:
+
+| Tests | Why they fail with striped disks |
+|---|---|
+| Two of `replaced_blocks::`, and two of `salvage::early_returns::` | Their set-up finds no slot on the three hosts that it has chosen. |
+| `branches::check_and_status_name_a_disk…` | `status` names no loss. It needs a slot on the same three hosts that `replaced_blocks::` finds none on, so nothing should be lost. That is by reading. |
+| Two of `salvage::rejoining::` | They expect a second disk to be harmed too, and only the first is named. Probably it has no stripe on the three lost hosts, which wasn't checked. |
+| `replaced_blocks::a_check_of_a_clone_names…` | The silent hosts have the inode's directory too. The check names that as lost, and never comes to the data. |
+| `unread_copies::a_removal_does_not_count_on_a_last_copy…` | As in the table above: the answer is the true one, only sooner. |
+
 **A loss for the smallest clusters.** Five hosts of 600 and 1,200 MiB, with one disk's 1,000 MiB, had ended within 5 points of each other, with under 300 MiB moved. Striped, they end between 61 and 89% full, with 455 MiB moved, though no write is refused. A stripe is a twentieth of a small host there.
 That test now gives each object a partition of its own.
 

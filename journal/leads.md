@@ -67,7 +67,7 @@ None of these was run to a result.
 
 ## From the work on the data path and the layout
 
-- With striped disks, `unread_copies::a_removal_does_not_count_on_a_last_copy…` lists a disk as losing last copies where it should be unexamined. It and [some other scripts](disk-layout.md) run only with the old layout, and weren't traced.
+- Scripts that need a slot on three given hosts [run only with the old layout](disk-layout.md). So losses after a staggered restore, and early returns, are scripted only for scattered disks.
 - After bug 3221's later folders were emptied and every disk deleted, 1,461 copies were still there four minutes later, and `check` called none leaked. That was one run of [an outside check](outside-layout-and-drivers.md).
 - A seat that a survivor had made on a restored keeper was never cleared, once the survivor was emptied ([bug 3601](bugs/3601-survivor-leaves-seats-waiting.md)). Restored keepers now give it none. Why adoption didn't clear it wasn't traced, so hosts that go back whole may still be left with one.
 - A gateway grew by 46 MB over 36,000 moves between threads, and was slowing.

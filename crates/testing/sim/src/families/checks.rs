@@ -76,7 +76,7 @@ impl Operator {
     }
 
     pub(super) async fn audit(&self) {
-        self.cluster.sleep(QUIET).await;
+        self.expect_bills().await;
         let (stored, give_up) = (self.family.stored(), self.cluster.rt().now() + RECOVERY);
         loop {
             let nodes = self.cluster.until_healthy(RECOVERY).await.nodes;
@@ -91,7 +91,6 @@ impl Operator {
             self.expect_whole_disk(id).await;
             self.expect_three_copies(id).await;
         }
-        self.expect_bills().await;
     }
 
     async fn expect_three_copies(&self, id: u64) {
@@ -101,7 +100,8 @@ impl Operator {
         assert!(report.degraded + report.lost + report.unchecked == 0, "missing copies: {report:?}");
     }
 
-    async fn expect_bills(&self) {
+    pub(super) async fn expect_bills(&self) {
+        self.cluster.sleep(QUIET).await;
         let in_blocks = |usage: DiskUsage| Bill {
             own: usage.own_bytes / BLOCK,
             shared: usage.shared_bytes / BLOCK,

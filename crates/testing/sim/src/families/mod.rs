@@ -208,10 +208,12 @@ impl Operator {
         match deed {
             Deed::Write => self.write(id).await,
             Deed::Snapshot => {
-                if self.random().chance(0.7) {
-                    self.write(id).await;
+                for _ in 0..*self.random().pick(&[1, 1, 3]) {
+                    if self.random().chance(0.8) {
+                        self.write(id).await;
+                    }
+                    self.snapshot(id).await;
                 }
-                self.snapshot(id).await;
             }
             Deed::Group => self.group(id).await,
             Deed::DeleteSnapshot => {
@@ -226,6 +228,9 @@ impl Operator {
                 self.roll_back(id, nth).await;
                 if self.random().chance(0.5) {
                     self.delete_snapshot(id, nth).await;
+                    self.write(id).await;
+                    // Later commands would soon hide what the rollback has left.
+                    self.expect_bills().await;
                 }
             }
             Deed::Flatten => self.flatten(id).await,

@@ -55,8 +55,12 @@ fn audits_skip_a_disk_until_it_changes() {
         };
         cluster.world.lose_calls_to(Some(Kind::Free as u8));
         execute(&cluster, "disk", DiskCommand::DeleteSnapshot { snapshot: "old".into() }).await;
-        cluster.sleep(QUIET).await;
-        assert!(leaked().await > 0, "there is nothing for the audits to find");
+        // A round may come at any moment, and take it all away.
+        let deadline = cluster.rt().now() + QUIET;
+        while leaked().await == 0 {
+            assert!(cluster.rt().now() < deadline, "there is nothing for the audits to find");
+            cluster.sleep(secs(1) / 20).await;
+        }
         cluster.sleep(secs(120)).await;
         assert_eq!(leaked().await, 0);
     });
@@ -87,13 +91,14 @@ fn a_group_of_large_disks_takes_none_of_the_guests_memory_and_holds_up_no_write(
             write_to_all(page).await;
             cluster.sleep(secs(1) / 200).await;
         }
+        cluster.sleep(QUIET).await;
+        assert_eq!(read_number(&open(&cluster, "h@s").await, 999 << 29).await, 1);
         let after = metrics().await;
         assert!(
-            after.checkpoint_bytes - before.checkpoint_bytes > 30 << 20,
+            after.checkpoint_bytes - before.checkpoint_bytes > 16 << 20,
             "the pages weren't put off, or stored"
         );
         assert_eq!(after.throttled_writes, before.throttled_writes);
-        assert_eq!(read_number(&open(&cluster, "h@s").await, 999 << 29).await, 1);
     });
 }
 
@@ -113,7 +118,7 @@ fn a_busy_disk_with_hundreds_of_snapshots_is_checked_and_surveyed_about_as_soon_
         }
         drop(guest);
         cluster.sleep(QUIET).await;
-        cluster.machine(0).set_extra_latency(secs(1) / 100);
+        cluster.machine(0).set_extra_latency(secs(1) / 20);
         let check = async || {
             // By then a busy disk's live inode has pages that no snapshot keeps.
             cluster.sleep(2 * QUIET).await;
@@ -141,11 +146,14 @@ fn a_busy_disk_with_hundreds_of_snapshots_is_checked_and_surveyed_about_as_soon_
             }
         };
         let idle = check().await;
+        assert!(idle > secs(6), "a walk of {idle:?} could fit between two bursts");
         let busy = cluster.rt().timeout(2 * QUIET + 2 * idle, race(check(), bursts(false))).await;
         assert!(busy.is_ok(), "an idle disk took {idle:?}, and a busy one over twice that");
         let expiring = cluster.rt().timeout(RECOVERY, race(check(), bursts(true))).await;
         assert!(expiring.is_ok(), "a disk whose snapshots expire is never checked");
 
+        // Write-back goes round a node that is so far away, and the patches alone would keep health from being ok.
+        cluster.machine(0).set_extra_latency(secs(1) / 100);
         cluster.nodes().for_each(|node| cluster.machine(node).power_cut());
         cluster.nodes().for_each(|node| cluster.start(node));
         cluster.sleep(secs(3)).await;

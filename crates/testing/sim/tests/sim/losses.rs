@@ -662,22 +662,26 @@ async fn lose_a_large_write(cluster: &Cluster) {
 
 #[test]
 fn a_check_names_the_bytes_of_a_large_write_that_was_lost() {
-    Cluster::simulate(1, Layout::of(5).scattered(), async |cluster| {
-        lose_a_large_write(&cluster).await;
-        let findings = check(&cluster).await.findings;
-        let finding = findings.iter().find(|it| it.contains("/s1@") && it.contains("has damaged blocks"));
-        let finding = finding.unwrap_or_else(|| panic!("the write survived: {findings:?}"));
-        assert!(finding.contains(&format!("bytes at {SLOT}")), "the lost bytes aren't named: {finding}");
-    });
+    for layout in [Layout::of(5), Layout::of(5).scattered()] {
+        Cluster::simulate(1, layout, async |cluster| {
+            lose_a_large_write(&cluster).await;
+            let findings = check(&cluster).await.findings;
+            let finding = findings.iter().find(|it| it.contains("/s1@") && it.contains("has damaged blocks"));
+            let finding = finding.unwrap_or_else(|| panic!("the write survived: {findings:?}"));
+            assert!(finding.contains(&format!("bytes at {SLOT}")), "the lost bytes aren't named: {finding}");
+        });
+    }
 }
 
 #[test]
 fn the_loss_of_a_large_write_can_be_dismissed() {
-    Cluster::simulate(1, Layout::of(5).scattered(), async |cluster| {
-        lose_a_large_write(&cluster).await;
-        administer(&cluster, ClusterCommand::DismissLoss).await;
-        cluster.until_healthy(RECOVERY).await;
-    });
+    for layout in [Layout::of(5), Layout::of(5).scattered()] {
+        Cluster::simulate(1, layout, async |cluster| {
+            lose_a_large_write(&cluster).await;
+            administer(&cluster, ClusterCommand::DismissLoss).await;
+            cluster.until_healthy(RECOVERY).await;
+        });
+    }
 }
 
 async fn check_and_repair(cluster: &Cluster) -> CheckReport {

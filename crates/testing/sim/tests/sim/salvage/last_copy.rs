@@ -233,41 +233,48 @@ fn lose_a_cached_block(gateway_threads: usize) {
 /// whether each block that has a copy can be read once `accept-loss` has returned, and again after that gateway restarts.
 fn lose_a_cached_page(nodes: usize, nth: usize, is_write_back_lost: bool) -> [bool; 2] {
     const SLOTS: u64 = 16;
-    Cluster::simulate(1, Layout { gateway_threads: 1 + nth, ..Layout::of(nodes) }, async |cluster| {
-        write_slots(&create(&cluster, "disk", 0).await, SLOTS, 7).await;
-        store_inode(&cluster).await;
-        let look = async |node: Rc<Node>| (node.view(), node.needed_versions("disk").await.unwrap());
-        let (view, named) = cluster.server(0).call(look).await.unwrap();
-        let holders = |object: &ObjectId| {
-            Vec::from_iter(
-                view.holders(object.partition()).iter().map(|&it| cluster.index_of(&view.name_of(it))),
-            )
-        };
-        let (pages, data): (Vec<_>, Vec<_>) = named.into_keys().partition(|it| it.slot.is_inode());
-        let lost = holders(&pages[nth]);
-        let left = Vec::from_iter(data.iter().filter(|it| holders(it).iter().any(|it| !lost.contains(it))));
-        let gateway = cluster.nodes().find(|node| !lost.contains(node)).unwrap();
-        let reads_all = async || {
-            let guest = cluster.server(gateway).open("disk").await.unwrap();
-            let reads = left.iter().map(|it| guest.read(u64::from(it.slot.0) * SLOT, BLOCK));
-            join_all(reads).await.iter().all(|it| *it == Ok(block(7)))
-        };
-        assert!(!left.is_empty() && reads_all().await);
+    // A gateway that stores objects could always store the page itself.
+    let gateways = usize::from(is_write_back_lost);
+    Cluster::simulate(
+        1,
+        Layout { gateways, gateway_threads: 1 + nth, ..Layout::of(nodes) },
+        async |cluster| {
+            write_slots(&create(&cluster, "disk", 0).await, SLOTS, 7).await;
+            store_inode(&cluster).await;
+            let look = async |node: Rc<Node>| (node.view(), node.needed_versions("disk").await.unwrap());
+            let (view, named) = cluster.server(0).call(look).await.unwrap();
+            let holders = |object: &ObjectId| {
+                Vec::from_iter(
+                    view.holders(object.partition()).iter().map(|&it| cluster.index_of(&view.name_of(it))),
+                )
+            };
+            let (pages, data): (Vec<_>, Vec<_>) = named.into_keys().partition(|it| it.slot.is_inode());
+            let lost = holders(&pages[nth]);
+            let left =
+                Vec::from_iter(data.iter().filter(|it| holders(it).iter().any(|it| !lost.contains(it))));
+            let gateway = cluster.nodes().skip(gateways * nodes).find(|node| !lost.contains(node)).unwrap();
+            let reads_all = async || {
+                let guest = cluster.server(gateway).open("disk").await.unwrap();
+                let reads = left.iter().map(|it| guest.read(u64::from(it.slot.0) * SLOT, BLOCK));
+                join_all(reads).await.iter().all(|it| *it == Ok(block(7)))
+            };
+            assert!(!left.is_empty() && reads_all().await);
 
-        lost.iter().for_each(|&node| cluster.destroy(node));
-        if is_write_back_lost {
-            cluster.world.lose_calls_to(Some(Kind::Merge as u8));
-        }
-        cluster.sleep(secs(20)).await;
-        administer(&cluster, accept_loss(&cluster, &lost)).await;
-        cluster.world.lose_calls_to(None);
-        cluster.start(cluster.add(cluster.size()));
-        cluster.sleep(secs(20)).await;
-        let before = reads_all().await;
-        cluster.start(gateway);
-        cluster.sleep(secs(20)).await;
-        [before, reads_all().await]
-    })
+            lost.iter().for_each(|&node| cluster.destroy(node));
+            if is_write_back_lost {
+                cluster.world.lose_calls_to(Some(Kind::Merge as u8));
+            }
+            cluster.sleep(secs(20)).await;
+            administer(&cluster, accept_loss(&cluster, &lost)).await;
+            cluster.world.lose_calls_to(None);
+            cluster.start(cluster.add(cluster.size()));
+            cluster.sleep(secs(20)).await;
+            let before = reads_all().await;
+            cluster.start(gateway);
+            cluster.sleep(secs(20)).await;
+            [before, reads_all().await]
+        },
+    )
 }
 
 /// Bug 4244. Of five hosts, too few are left for three copies.
