@@ -112,3 +112,7 @@ The test waited for each batch while QEMU was free to end the migration. A relay
 
 A relay that missed a kick would look the same, and would hang a guest. So the test doesn't simply stop waiting once the migration has ended, which would hide that. The stream now goes through the test, which keeps 4 MiB dirty and passes on 2 at a time, so the device can't stop while it waits.
 Every batch must still be answered, and QEMU must now read the log eight times, where it used to be allowed to finish sooner. With the same stops, all of 240 runs passed.
+
+## A node that couldn't start a thread
+
+`returning::a_copy_from_before_the_folder_was_emptied_starts_with_the_same_command_line` failed once, with eight timed tests at once, and outside tests on the same machine at a load of about 60. Its node exited as it started, with `can't start a thread: Resource temporarily unavailable (os error 11)`. The cause wasn't found. The machine allowed 32,768 process ids, and nobody counted them at that moment.

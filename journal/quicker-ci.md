@@ -173,3 +173,22 @@ After the mends we ran again only the lints, the fuzzers, three trials, and 1,44
 
 An earlier run, beside seven builds, was stopped. Three of its tests with guests failed at loads of 70 to 200, and passed in the later one.
 **Wrong guess: that `nice` would protect it.** With `sched_autogroup_enabled`, each session gets an equal share, whatever its priority. So the idle stages yield only to work in their own session. A cgroup with a high weight did protect it.
+
+## An attempt at 40 minutes on 8 cores
+
+The aim was 40 minutes with no test dropped, which takes about 5,000 fewer core-seconds. **It was missed.** Two changes were tried in one run, beside other work, and that run was stopped after `workspace` and the first part of `scripted`.
+
+| Change | Before | After | Kept |
+|---|---|---|---|
+| The simulated core at `opt-level = 2`, without debug assertions (0869e1c6): the tests' build | 2,479 s of CPU | 4,156 s | no |
+| … the scripts | 6,293 s, with those that run again on threads | 6,366 s without them, and with some 55 more scripts | |
+| Eight timed tests at once, with guests and loaded clusters counting twice: `workspace` | 2,174 s | 1,632 s, on cores that were shared | yes |
+
+- **Wrong guess: that a flat profile of small functions meant that inlining would pay.** Four groups of scripts were then run side by side in both builds. They took 3.2, 0.45, 4.9 and 3.9 s of CPU, against 3.2, 0.48, 5.6 and 4.6 s at `opt-level = 1`. A tenth of the scripts' time is less than the build lost. In a sample of twelve scripts, checksums, copying, comparing, the allocator and the kernel's clearing of pages had over a quarter, and no compiler flag touches those.
+- **More at once shortens the longest lane, and not the CPU,** so the whole can't fall below about 50 minutes. One test failed in that run because its node [couldn't start a thread](flaky-tests.md).
+
+What was seen, and not tried:
+
+- Thirty of the 1,505 scripts and models took 56% of their time on the clock. The longest are the 600-host power cut, three that run seeds, and the models of the log and of epochs. Some of those repeat what the stage `simulator` does in a quicker build.
+- `[profile.dev.package."*"]` also optimises macros and build scripts, which took about a quarter of the dependencies' build.
+- The workspace is compiled four times: for the tests, the release, the fuzzers and clippy.
