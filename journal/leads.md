@@ -77,6 +77,7 @@ None of these was run to a result.
 
 ## From the work on failures, schedules and the fleet
 
+- `old_sets::dates::a_deposed_writer_…` passes with bug 280 put back, so no script guards that. A test of the log crate, with only one keeper done without, was written and never run.
 - `overload::busy_drives_cost_only_time` passes narrowly, and failed with the forgetting of outages off.
 - Two takeovers took 6.2 s, with a paused gateway and two broken links. They may have had to wait for a keeper.
 - A gateway that reaches only one host among hundreds may take minutes to find it as a relay. That is only reasoned.

@@ -22,8 +22,7 @@ A roster has one more field, on drives and in messages. A misdated roster is men
 
 ## Tests
 
-`old_sets::dates::a_deposed_writer_that_wakes_cannot_make_its_roster_pass_for_a_new_one` read zeros when a joint roster was made to date both sets again. It passes with that change now, since the writer resigns on the new epoch before it moves. So the log's `a_writer_that_no_quorum_hears_cannot_make_its_old_roster_pass_for_a_new_one` guards the rule: only one of its writer's keepers has been done without, so it does begin a move.
-`a_move_that_has_only_begun_does_not_make_the_first_set_any_newer` checks the verdicts.
+`old_sets::dates::a_deposed_writer_that_wakes_cannot_make_its_roster_pass_for_a_new_one` read zeros when a joint roster was made to date both sets again. It passes with that change now, since the writer resigns on the new epoch before it moves. `a_move_that_has_only_begun_does_not_make_the_first_set_any_newer` checks the verdicts.
 The model's `pointers_sleeper` goes on from an old set without `DateNeedsQuorum`, and is safe with it.
 
 ## Attack

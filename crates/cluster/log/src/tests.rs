@@ -1,7 +1,6 @@
 //! Keepers and nothing else, for races that a whole cluster seldom runs into.
 
 mod consent;
-mod dates;
 mod short_path;
 mod undone;
 
