@@ -57,6 +57,7 @@ None of these was run to a result.
 - `chaos::two_voters_may_forget_anything` failed with "a needless wait" at 1000d8d0, which has the anchor and not the rule of a tenth. It passed 500 seeds afterwards. That rule also changed when the test's operator confirms, and the failure wasn't traced.
 - `check` reported 16 leaked copies after an outside test's rollbacks. Nobody looked whether they were freed later.
 - `accept-loss` stores a list of snapshots again only if an audit or a takeover has cached it. A writer that made the list knows its contents, and doesn't store it again. Only read.
+- Merging takes an object for unshared if no *ancestor* of the live inode has it. After a rollback a later snapshot may, so the copy can cost room. That is the likely cause of one seed's bill in [families](families.md).
 - An audit has 5 s, and reads each snapshot's pages in turn. With thousands of snapshots it may never judge an object. Only read.
 - One node's queue frees for all the deleted ancestors that it is first holder of, and walks every descendant for each. A long chain may hold up other disks' freeing. Only read.
 - `accept-loss --keep` of the other side, which is bug 2401's way out, gives up whatever only the refused side has. The refusal says so.
@@ -129,3 +130,21 @@ None of these was run.
 - `disk detach --if-down` takes the disk of a node that works, for the minute that its probation may last (bug 4282).
 - Each time that CSI misses a volume by its name, it lists every disk. That includes each repeat of a delete.
 - The audit backdates a node's own exit by 10 s, which excuses whatever happened in them.
+
+## From the first fixes for 0.4.1, and their outside tests
+
+Each was only read, unless it says otherwise.
+
+- Three of 7,008 seeds failed at f184cbce, and schedules have shifted since. `--resumes --seed 84` ended with three hosts in one era and two in another, and never became healthy. In seed 722 the reply to a `Resend` passed the seed's limit of 800 KiB. Seed 1379 ran differently in every process. The simulator sorts the tasks that a `watch` wakes, but not the futures within one task, as in `holder/recovery/offer.rs`, which may be why.
+- A read that a checkpoint has overtaken [hears every node out](first-good-copy.md#what-is-left) before it tries the newer inode. Long reads of a range that is being written might starve so.
+- With only one or two distant hosts, a silent one keeps a search's turn for 500 ms.
+- Logs' searches of the whole cluster still skip their turn when four are under way.
+- A guest's urgent fetch seems to share repair's 128 places.
+- A node serves from a restored data directory without syncing all of it. That was seen once.
+- A request waited 45 s across restarts of its gateway, among mixed releases, at a load of 100. That was seen once, and starvation wasn't ruled out.
+- Pauses of 2.4 s kept a node on probation down for over 40 s, in one run on a starved machine.
+- The runbook says to zero lost bytes when there is no backup. The next transfer would then overwrite a mirror's only good copy.
+- An `owner` of 9,000 bytes on a snapshot's attach pushed the socket's path out of the access log's line.
+- Cinder's `restore_devices` trusts the catalog's `reserved_at`, so it may map a volume that has just been detached. One timeout there also skips all later hosts.
+- Reverting a running domain to an internal snapshot probably calls no hook, so a changed read-only disk would go unchecked.
+- Under TLS, a partly sent record may count as evidence that a dead client is still there.

@@ -29,3 +29,5 @@ A read of data that has yet to move still asks its three holders first, which is
 
 `reads_of_data_that_has_yet_to_move_wait_for_no_silent_host` and `a_partition_that_has_been_found_is_not_searched_for_again`, in the simulator's `searches.rs`.
 Without the fix, the first had a read wait 4.6 s, and the second made 1,280 calls, where 340 are allowed.
+
+The outside test's three cases were run again on real nodes, once each, with no error. In the last ten seconds beside a silent host, the longest wait was 9 ms where five hosts were being replaced, and 14 ms where twenty had joined. With thirty new hosts on eight cores, 2,048 open requests were served at 3,500 to 6,900 a second, against 1,100 before, and the longest waited 1.6 s.

@@ -600,7 +600,7 @@ Each bug that isn't fixed is among the [known issues](../../README.md#known-issu
 | [2275](2275-host-with-its-own-era-cannot-rejoin.md) | after a restore, a host that has been through a later power cut can't rejoin with its copies | **open** |
 | [2276](2276-undone-disks-are-at-stake.md) | `member remove` warns of nameless disks that a restore has undone | fixed |
 | [2277](2277-one-rollback-forks-a-sound-disk.md) | one rollback forks a sound disk, and following `status` then loses saved writes | fixed |
-| [2278](2278-keep-brings-back-an-undone-disk.md) | `accept-loss --keep` of the restored hosts brings back a disk that the restore undid | **open** |
+| [2278](2278-keep-brings-back-an-undone-disk.md) | `accept-loss --keep` of the restored hosts brings back a disk that the restore undid | fixed |
 | [2279](2279-moved-folders-fork-busy-disks.md) | moving three folders by copying stops disks that were busy when the nodes stopped | **open** |
 | [2280](2280-unborn-disk-is-at-stake.md) | after a power cut, `member remove` says that a disk which was being created would lose its last copies | fixed |
 | [2300](2300-trim-waits-for-a-withheld-write.md) | on full drives, a trim waits for the first writes that the keepers refused | fixed |
@@ -743,7 +743,7 @@ Each bug that isn't fixed is among the [known issues](../../README.md#known-issu
 | [3201](3201-advice-imports-the-compressed-bytes.md) | a refusal's advice imported the compressed file as the disk | fixed |
 | [3202](3202-old-node-refuses-a-sockets-name.md) | a node of 0.3.0 refuses the name that 0.4.0 prints for its socket | **open** |
 | [3220](3220-restore-leaves-former-hosts-out.md) | a restore leaves out the hosts that were removed or emptied since the backup | **open** |
-| [3221](3221-stray-brings-undone-disks-back.md) | after a restore, one later folder asks for a loss that brings undone disks back | **open** |
+| [3221](3221-stray-brings-undone-disks-back.md) | after a restore, one later folder asks for a loss that brings undone disks back | **partly fixed** |
 | [3222](3222-start-without-an-anchor-accuses.md) | a start that can't use its anchor has the folder accused at the next boot | fixed |
 | [3223](3223-removal-refused-in-an-upgrade.md) | after a power cut in an upgrade, a host that is gone can't be removed | fixed |
 | [3224](3224-emptied-survivor-lets-ghosts-restart.md) | hosts that were given up restart beside a survivor's empty folder, and serve old data | fixed |
@@ -831,6 +831,8 @@ Each bug that isn't fixed is among the [known issues](../../README.md#known-issu
 | [4207](4207-idle-log-device-dies-under-health-ok.md) | health stays `ok` for over 20 s after an idle node's log device dies or hangs | fixed |
 | [4208](4208-removed-drive-takes-a-copy.md) | `drive remove` can take a copy away with a drained drive | fixed |
 | [4209](4209-three-drives-destroy-one-last-write.md) | if three drives each destroy the same last write in a power cut, the disk goes on without it | **open** |
+| [4210](4210-voter-is-replaced-by-its-own-vote.md) | a voter that comes back on its own data directory is replaced by the empty one that had asked | fixed |
+| [4211](4211-hot-object-outruns-a-drain.md) | `drive drain` never ends while a guest keeps overwriting one object | fixed |
 | [4240](4240-pending-snapshot-loses-inherited-blocks.md) | a group's snapshot of a clone loses the blocks that it inherited | fixed |
 | [4241](4241-flattened-clone-is-never-billed.md) | an imported or flattened disk is never measured once its parent has gone | fixed |
 | [4242](4242-rollback-bills-blocks-twice.md) | after a rollback, blocks that snapshots share are billed twice | fixed |
@@ -844,6 +846,7 @@ Each bug that isn't fixed is among the [known issues](../../README.md#known-issu
 | [4281](4281-saved-write-is-given-up-for-lack-of-room.md) | a write that a restore undid is given up with no fence, if there is no room to save it again | fixed |
 | [4282](4282-hiccups-keep-a-host-down.md) | a host on probation that hiccups now and then stays down, and goes out | fixed |
 | [4283](4283-disks-fail-while-the-voters-wait.md) | after a power cut, disks open, and then fail their writes while the voters wait | fixed |
+| [4284](4284-three-emptied-survivors-let-given-up-hosts-restart.md) | hosts that were given up restart beside three survivors' empty folders | **open** |
 | [4320](4320-undelete-cannot-be-repeated.md) | an `undelete` that is cut short can't be repeated, and the disk is then deleted | fixed |
 | [4321](4321-late-command-reaches-the-trash.md) | a late `snapshot delete` strikes a disk in the trash, after its repeat was refused | fixed |
 | [4322](4322-trash-counts-an-outage.md) | an outage of the network counts towards the trash's time | fixed |
@@ -854,6 +857,18 @@ Each bug that isn't fixed is among the [known issues](../../README.md#known-issu
 | [4327](4327-customer-takes-a-stopping-vms-path.md) | a customer takes another's socket path as that VM stops | fixed |
 | [4328](4328-refused-attach-closes-a-socket.md) | a refused attach closes another customer's snapshot socket | fixed |
 | [4329](4329-vm-host-gets-a-devices-export.md) | a vm-host is told a mapped device's export name | fixed |
+| [4330](4330-local-user-passes-for-remote.md) | any local user can use a URL at a node that serves NBD only on loopback | fixed |
+| [4331](4331-emptied-node-forgets-a-sockets-token.md) | a revoked token's snapshot socket stays open at a node whose data directory was emptied | fixed |
+| [4332](4332-url-outlasts-a-leak.md) | a URL outlasts `change-secret --leaked` | fixed |
+| [4333](4333-tokens-outlast-a-lost-secret.md) | tokens outlast a lost secret, though they are said to have ended | fixed |
+| [4334](4334-node-that-missed-the-upgrade-takes-a-revoked-token.md) | a node that missed `cluster upgrade` takes a revoked token | fixed |
+| [4335](4335-new-vms-user-reaches-old-sockets.md) | a new VM's user can read a deleted VM's snapshot, or write its disk | fixed |
+| [4336](4336-idle-source-misses-growth.md) | after a migration is called off, `disk resize --reconnect` succeeds, and QEMU keeps the old size | fixed |
+| [4360](4360-csi-formats-for-a-files-contents.md) | a file's contents make the CSI driver format a volume that is in use | fixed |
+| [4361](4361-half-formatted-volume-grows.md) | a CSI volume whose formatting was cut short never mounts once it has grown | fixed |
+| [4362](4362-proxmox-gives-a-renamed-disk.md) | Proxmox gives a new VM another customer's disk, after a rename | fixed |
+| [4363](4363-proxmox-view-can-be-written.md) | a snapshot's device under Proxmox can be written, and the next job reads the change | fixed |
+| [4364](4364-proxmox-repeat-strikes-the-next-volume.md) | Proxmox repeats a delete by name, and strikes the next volume of that name | fixed |
 | [4365](4365-cinder-reimage-keeps-old-data.md) | reimaging a Cinder volume leaves its old data wherever the image has zeros | fixed |
 | [4366](4366-runners-both-drop-a-disk.md) | with `--share`, a disk that changes its VM on one host is never backed up again | fixed |
 | [4367](4367-bare-mount-point-is-adopted.md) | a schedule with no disks, or a new disk's first backup, makes a bare mount point pass for the store | fixed |
@@ -867,6 +882,11 @@ Each bug that isn't fixed is among the [known issues](../../README.md#known-issu
 | [4375](4375-restored-disk-is-sent-in-the-clear.md) | a restored disk is backed up unencrypted, though its name's last backup is encrypted | fixed |
 | [4376](4376-store-brings-back-an-earlier-backup.md) | a backup store can bring back an earlier backup of the same name and key | **open** |
 | [4377](4377-racing-writes-take-one-name.md) | on an S3 store that ignores `If-None-Match` only in a race, two backups take one name | **open** |
+| [4378](4378-store-forges-a-base.md) | a store without the key makes an encrypted backup restore with wrong bytes, or another disk's | fixed |
+| [4379](4379-resumed-restore-has-lost-blocks.md) | a restore that is repeated after `accept-loss` succeeds, and its disk has lost blocks | fixed |
+| [4380](4380-verify-misses-a-missing-manifest.md) | `verify` succeeds though a backup's manifest is missing | fixed |
+| [4381](4381-guests-bytes-hide-its-disk-in-an-archive.md) | four bytes from a guest make an archive's import take another file as the disk | fixed |
+| [4382](4382-whole-stream-is-refused-as-truncated.md) | a whole raw disk from a pipe is refused if its superblock states more than its size | fixed |
 | [4400](4400-reads-fail-while-data-moves.md) | reads fail while data is moving to new hosts | fixed |
 | [4401](4401-slow-drive-fails-a-moved-disks-reads.md) | one slow drive fails the reads of a disk that has just moved | fixed |
 | [4402](4402-read-waits-for-a-hung-drive-beside-pieces.md) | a read waits 6 s for one hung drive, though well hosts have every block | fixed |
