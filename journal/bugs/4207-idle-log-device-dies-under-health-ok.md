@@ -21,3 +21,5 @@ A synced write of a page every 4 s.
 ## Tests
 
 `fitness::an_idle_log_device_that_dies_or_hangs_is_noticed_within_seconds`, at four moments.
+
+It wasn't run without the fix.

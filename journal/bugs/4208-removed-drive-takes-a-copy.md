@@ -23,3 +23,5 @@ A write that has no other drive is sent again.
 ## Tests
 
 `a_drained_drive_takes_no_copy_while_it_is_being_removed`, in `drives`.
+
+Without the fix the copy was answered for, and removed with its drive.

@@ -24,3 +24,5 @@ None.
 ## Tests
 
 `log_devices::a_voter_that_is_back_on_its_own_device_is_not_replaced_by_the_empty_one_that_had_asked`.
+
+It wasn't run without the fix. The test that showed the bug failed before it, and passes unchanged.

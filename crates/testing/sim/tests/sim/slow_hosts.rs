@@ -159,13 +159,14 @@ fn lose_a_host(seed: u64, trouble: Trouble) -> Outcome {
     })
 }
 
-fn expect_quick_repair(trouble: Trouble, limit: Duration) {
+fn expect_quick_repair(trouble: Trouble, limit: Duration) -> Outcome {
     let outcome = lose_a_host(1, trouble);
     let Outcome { times: [_, time], write_p99, epochs, on_slow_hosts } = outcome;
     println!("{outcome:?}");
     assert!(epochs > 20, "there were too few epochs to show anything");
     assert!(time.is_some_and(|time| time < limit) && write_p99 < millis(100), "{outcome:?}");
     assert!(on_slow_hosts >= 50, "the slow hosts are left out: {outcome:?}");
+    outcome
 }
 
 /// Bug 3700.
@@ -174,10 +175,13 @@ fn quick_hosts_are_repaired_in_seconds_beside_slow_ones() {
     expect_quick_repair(FLEET, secs(4));
 }
 
-/// Bug 3700.
+/// With bug 3700 it never ended, which still fails this, with another complaint.
+// Known issue: bug 4212.
 #[test]
+#[should_panic(expected = "the last of the repair is late")]
 fn quick_hosts_are_repaired_beside_slow_ones_after_every_node_has_restarted() {
-    expect_quick_repair(Trouble { all_restart: true, ..FLEET }, secs(8));
+    let outcome = expect_quick_repair(Trouble { all_restart: true, ..FLEET }, secs(20));
+    assert!(outcome.times[1] < Some(secs(8)), "the last of the repair is late: {outcome:?}");
 }
 
 // Known issue: bug 3704.

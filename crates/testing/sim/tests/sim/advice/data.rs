@@ -79,10 +79,14 @@ pub fn seeing_to_hosts_that_went_out_with_the_last_copies() {
 
 pub fn repairing_damage() {
     harmlessly(Layout::of(5), async |cluster| {
+        // Or a round of scrubbing could mend it first.
+        run(cluster, 0, ClusterCommand::ScrubRate { rate: Some(0) }).await;
+        cluster.sleep(QUIET).await;
         rot_block(cluster, locate(cluster, "disk").await.1[0], 1);
         check(cluster, CheckOptions::PLAIN).await;
         told(cluster, 0, Advice::RepairDamage).await;
         assert_eq!(check(cluster, CheckOptions::REPAIR).await.repaired, 1);
+        run(cluster, 0, ClusterCommand::ScrubRate { rate: None }).await;
     });
 }
 
