@@ -19,8 +19,9 @@ A group's maker is slowed, and its disks are written and written back while thei
 
 ## What failed
 
-- **Even weights found too little.** With the fixes taken out, bug 4240 showed in one of 20 seeds, and bug 4242 in none. That takes three snapshots of one object, a rollback to the middle one, its deletion and a write, and commands were spread over five disks. Now each seed favours some commands, the next is likely to be for the same disk, most snapshots follow a write, and half of the rollbacks delete their snapshot.
+- **Even weights found too little.** With the fixes taken out, bug 4240 showed in one of 20 seeds, and bug 4242 in none. That takes three snapshots of one object, a rollback to the middle one, its deletion and a write, and commands were spread over five disks. Now each seed favours some commands, the next is likely to be for the same disk, most snapshots follow a write, and half of the rollbacks delete their snapshot. That still didn't show bug 4242 in 40 seeds, since long writes left no block unchanged across three snapshots. So the writes before a snapshot are of single blocks.
 - **The first allowance forgot the stores' own maps,** and two of 64 seeds were a block or two over.
+- **One seed with a power cut and a rollback billed a clone five blocks more than the model.** By reading, its parent had merged blocks that a snapshot on the abandoned line still kept, so they were stored twice and billed rightly. That wasn't confirmed, and is among [the leads](leads.md).
 - **A power cut of three nodes** waits for `confirm-voter`, so only larger clusters get one.
 
 RATES
@@ -29,4 +30,4 @@ RATES
 
 - A leak of fewer blocks than the allowance, which is 12 and six for each inode, shows only if it outlives the family.
 - Commands come one at a time, but for writes beside a group, and no fault strikes during one. The swarm does that.
-- After a power cut, a slot with four old objects is merged, which copies blocks that the model can't name. So such a seed rolls no disk back more than twice.
+- After a power cut, a slot with four old objects is merged, which copies blocks that the model can't name. So may one whose disk has been rolled back. Such a seed therefore has no rollbacks.

@@ -33,3 +33,4 @@ None. The pass is made by the first holder of the deleted snapshot's root, so **
 ## Tests
 
 `families::a_groups_pending_snapshot_keeps_what_its_disk_inherited`. With the rule `IgnorePendingSnapshots` broken it fails, and so do seeds of [`--families`](../families.md).
+Its first form had one seed, and stopped catching that as soon as other changes shifted the schedule. It now tries eight, with each node as the group's slow maker.

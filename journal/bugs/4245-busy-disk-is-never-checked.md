@@ -24,6 +24,7 @@ Only thought about: keeping each snapshot's findings across tries, so that the w
 ## What failed
 
 The first test passed on the old code. Its check began with the guest's first burst, when the live inode's pages were still the newest snapshot's, which nothing frees.
+The second passed even with the new walk made to begin again at each checkpoint, since reading sixteen pages at a time fitted it between two bursts. The test now asserts that an idle walk outlasts two bursts. **That third form wasn't run on the old code.**
 
 ## Tests
 

@@ -16,4 +16,4 @@ With [bug 4245](4245-busy-disk-is-never-checked.md), it takes objects until they
 
 ## Tests
 
-The flat model of `kelpie-inode` checks at every checkpoint that the pins come in pieces within the bound, and are the same as each inode's own. No test measures the node's memory.
+The flat model of `kelpie-inode` checks at every checkpoint that the pins come in pieces within the bound, and are the same as each inode's own. It tests the new code, so it couldn't be run without the fix, and no test measures the node's memory.

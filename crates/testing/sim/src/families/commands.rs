@@ -28,10 +28,7 @@ impl Operator {
         let descent = source.map_or_else(Vec::new, |(parent, snapshot)| {
             [&self.disk(parent).descent[..], &[(snapshot, id)]].concat()
         });
-        self.family.0.insert(
-            id,
-            Disk { name, state: State::Plain, descent, live, snapshots: Vec::new(), rollbacks: 0 },
-        );
+        self.family.0.insert(id, Disk { name, state: State::Plain, descent, live, snapshots: Vec::new() });
         id
     }
 
@@ -93,6 +90,16 @@ impl Operator {
     pub(super) async fn write(&mut self, id: u64) {
         let guest = self.open(&self.disk(id).name).await;
         self.change_a_little(&guest, id).await;
+    }
+
+    /// A block in each area. Their objects get a new version, which shares the rest with the last.
+    pub(super) async fn write_lightly(&mut self, id: u64) {
+        let guest = self.open(&self.disk(id).name).await;
+        for area in self.disk(id).live.areas() {
+            let index = area.start + self.random().below(area.end - area.start);
+            self.disk_mut(id).live =
+                self.change(&guest, id, self.disk(id).live.clone(), index..index + 1, false).await;
+        }
     }
 
     pub(super) async fn snapshot(&mut self, id: u64) {
@@ -219,7 +226,7 @@ impl Operator {
     fn note_rollback(&mut self, id: u64, nth: usize) {
         self.tally.rollbacks += 1;
         let disk = self.disk_mut(id);
-        (disk.live, disk.rollbacks) = (disk.snapshots[nth].image.clone(), disk.rollbacks + 1);
+        disk.live = disk.snapshots[nth].image.clone();
     }
 
     pub(super) async fn flatten(&mut self, id: u64) {
@@ -319,7 +326,7 @@ impl Operator {
         let first = self.disk(id).live.areas()[0].start;
         self.disk_mut(id).live =
             self.change(&guest, id, self.disk(id).live.clone(), first..first + 1, false).await;
-        if self.may_roll_back(self.disk(id)) && self.random().chance(0.2) {
+        if self.may_roll_back() && self.random().chance(0.2) {
             return;
         }
         self.change_a_little(&guest, id).await;

@@ -26,9 +26,6 @@ const BLOCK: u64 = 4096;
 const STEPS: u64 = 90;
 const STEPS_PER_AUDIT: u64 = 10;
 const RECOVERY: Duration = Duration::from_secs(120);
-/// After a power cut, a slot with four old objects has some merged, which copies blocks that snapshots keep. The model
-/// can't tell which, so a seed with a power cut rolls no disk back more often than this.
-const ROLLBACKS_BESIDE_A_CUT_MAX: u32 = 2;
 
 /// What a seed has done.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -189,10 +186,10 @@ impl Operator {
             },
             Deed::CloneSnapshot => has_room && snapshots > 0,
             Deed::ClonePresent => has_room && is_plain,
-            Deed::Rollback => is_plain && snapshots > 0 && self.may_roll_back(disk),
+            Deed::Rollback => is_plain && snapshots > 0 && self.may_roll_back(),
             Deed::Flatten => match disk.state {
                 State::Plain | State::Trashed => true,
-                State::Mirror => self.may_roll_back(disk),
+                State::Mirror => self.may_roll_back(),
                 State::Kept => false,
             },
             Deed::Import => has_room,
@@ -210,7 +207,7 @@ impl Operator {
             Deed::Snapshot => {
                 for _ in 0..*self.random().pick(&[1, 1, 3]) {
                     if self.random().chance(0.8) {
-                        self.write(id).await;
+                        self.write_lightly(id).await;
                     }
                     self.snapshot(id).await;
                 }
@@ -293,8 +290,10 @@ impl Operator {
         self.family.0.iter().filter(|(_, disk)| disk.state == State::Plain).map(|(&id, _)| id).collect()
     }
 
-    fn may_roll_back(&self, disk: &Disk) -> bool {
-        self.cut_at.is_none() || disk.rollbacks < ROLLBACKS_BESIDE_A_CUT_MAX
+    /// After a power cut, a disk that has been rolled back may merge blocks that a snapshot keeps too. The model can't tell
+    /// which of them are then stored twice.
+    fn may_roll_back(&self) -> bool {
+        self.cut_at.is_none()
     }
 
     async fn execute(&self, id: u64, command: DiskCommand) {

@@ -56,7 +56,6 @@ pub struct Disk {
     pub descent: Vec<(u64, u64)>,
     pub live: Image,
     pub snapshots: Vec<Snapshot>,
-    pub rollbacks: u32,
 }
 
 /// In blocks.

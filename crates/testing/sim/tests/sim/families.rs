@@ -45,12 +45,17 @@ async fn flatten(cluster: &Cluster, disk: &'static str) {
 /// Bug 4240. The clone overwrites a block at each moment of the group, and has it written back at once.
 #[test]
 pub fn a_groups_pending_snapshot_keeps_what_its_disk_inherited() {
-    Cluster::simulate(1, Layout::of(5), async |cluster| {
+    // The pass that frees must fit in the time that the snapshot is pending, which depends on who makes it and the group.
+    (0..8).for_each(|seed| overwrite_beside_a_slow_group(seed, 1 + seed as usize % 4));
+}
+
+fn overwrite_beside_a_slow_group(seed: u64, maker: usize) {
+    Cluster::simulate(seed, Layout::of(5), async |cluster| {
         clone_and_delete_a_template(&cluster).await;
         execute(&cluster, "other", DiskCommand::Create { size: SIZE }).await;
         let guest = cluster.server(0).open("clone").await.unwrap();
         let group = group_of(&cluster, &["clone", "other"], "s").await;
-        cluster.machine(4).set_extra_latency(Duration::from_millis(50));
+        cluster.machine(maker).set_extra_latency(Duration::from_millis(50));
         let mut written = 0;
         let overwrites = async {
             loop {
@@ -62,11 +67,16 @@ pub fn a_groups_pending_snapshot_keeps_what_its_disk_inherited() {
         };
         let freeing = async {
             loop {
-                cluster.server(1).call(async |node| node.check_leaks(true).await).await;
+                // Each search waits for the slow node, so the next doesn't wait for the last.
+                let server = cluster.server(0);
+                cluster
+                    .rt()
+                    .spawn(async move { drop(server.call(async |node| node.check_leaks(true).await).await) });
+                cluster.sleep(Duration::from_millis(20)).await;
             }
         };
         let rest = kelpie_env::race(overwrites, freeing);
-        assert_eq!(kelpie_env::race(send(&cluster, 4, group), rest).await, Some(Ok(())));
+        assert_eq!(kelpie_env::race(send(&cluster, maker, group), rest).await, Some(Ok(())));
         cluster.sleep(QUIET).await;
         let (reader, mut numbers) = (cluster.server(2).open("clone@s").await.unwrap(), Vec::new());
         for index in 0..written {
