@@ -38,3 +38,5 @@ If a host is lost for good in the moments of a formatting, the next one refuses 
 ## Tests
 
 `a_pod_keeps_its_files_and_only_a_disk_with_no_data_is_formatted` puts the old mark in a used clone, damages its superblock too, and brings back notes that are out of date. `an_old_mark_is_erased_only_if_it_is_beyond_the_file_system`. A reboot during a formatting wasn't run.
+
+The outside script no longer shows it. The test wasn't run without the fix.

@@ -4,7 +4,7 @@ Status: fixed.
 
 ## How it showed
 
-An outside test of a hosting company's month, by a model, read it in the code. The test below showed it.
+An outside test of a hosting company's month, by a model, read it in the code. It wasn't shown on 0.4.0.
 
 ## Cause
 
@@ -17,3 +17,4 @@ The mark of an unfinished formatting was in the last block, and growth makes ano
 ## Tests
 
 `a_pod_keeps_its_files_and_only_a_disk_with_no_data_is_formatted` grows the volume between the kill and the repeat.
+It wasn't run without the fix.

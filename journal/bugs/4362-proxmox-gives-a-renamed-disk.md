@@ -24,3 +24,5 @@ Where a link exists, `path` runs three commands, and waits in an outage. It ran 
 ## Tests
 
 `a_volume_is_mounted_beside_its_snapshot_and_leaves_its_host_only_when_it_is_unused`. The outside script took any error of `unmap_volume` for its own failure, so it was run with that one step allowed to fail.
+
+The outside script no longer shows it. The test wasn't run without the fix.

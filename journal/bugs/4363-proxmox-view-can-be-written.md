@@ -20,3 +20,5 @@ Making a new view for each job was only thought about. Two clones of one templat
 ## Tests
 
 `a_volume_is_mounted_beside_its_snapshot_and_leaves_its_host_only_when_it_is_unused`.
+
+The outside script no longer shows it. The test wasn't run without the fix.

@@ -23,3 +23,5 @@ One more `disk show` for growth and for deleting a snapshot. The plugin needs a 
 ## Tests
 
 `a_repeat_after_a_lost_answer_spares_the_next_volume_of_that_name`.
+
+The fix's first tests were seen to fail without it.

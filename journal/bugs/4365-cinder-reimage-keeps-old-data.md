@@ -21,3 +21,5 @@ A migration into Kelpie writes its zeros, which take space until the guest trims
 ## Tests
 
 `test_cinder_is_never_told_that_it_may_skip_zeros`, which `volumes_outlast_lost_answers_renames_and_dead_hosts` runs.
+
+The fix's first tests were seen to fail without it.

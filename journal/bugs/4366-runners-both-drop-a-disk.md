@@ -27,3 +27,5 @@ Worked out, and not measured: with 40,000 reserved disks and an hourly schedule,
 ## Tests
 
 `a_disk_that_changes_its_vm_on_one_host_is_still_some_runners`.
+
+The fix's first tests were seen to fail without it.

@@ -38,3 +38,5 @@ After a store is emptied on purpose, each disk's `backup-...` snapshot must be d
 ## Tests
 
 `no_schedule_begins_a_store_in_the_place_of_anothers` and `a_store_that_another_disk_has_begun_does_not_pass_for_this_disks`.
+
+The fix's first tests were seen to fail without it.

@@ -26,3 +26,5 @@ Two or three more calls for each attachment, and for each volume in use when `ci
 ## Tests
 
 `cinders_volumes_go_by_their_server_or_else_by_their_host` and `test_an_attached_volume_says_which_server_has_it`. Cinder's part was read in its source (0525b3807b), and not run: it notes an attachment's server when it reserves the volume, which is before it calls the driver.
+
+The fix's first tests were seen to fail without it.

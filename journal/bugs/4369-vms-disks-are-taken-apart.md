@@ -25,3 +25,5 @@ By reading: the runs that a joined VM's parts had before aren't of the whole VM,
 ## Tests
 
 `a_label_or_an_owner_in_common_is_enough` and `an_owner_of_too_many_disks_takes_no_labelled_vm_apart`.
+
+The fix's first tests were seen to fail without it.

@@ -21,3 +21,5 @@ A week or month in which a VM gains a disk keeps one more run.
 ## Tests
 
 `a_weeks_first_run_stands_in_for_no_run_that_has_more_disks`.
+
+The fix's first tests were seen to fail without it.

@@ -23,3 +23,4 @@ That search asks each of the schedule's disks.
 ## Tests
 
 `one_disk_finds_its_runs_instant_only_among_all_of_the_same_snapshots` has the rule.
+It wasn't run without the fix, and no test has a runner make the search.

@@ -24,3 +24,5 @@ A raw image that states no length and has an odd suffix needs `--format raw`. An
 ## Tests
 
 `unknown_bytes_under_an_unknown_suffix_are_raw_only_if_that_is_said` and `an_image_that_cannot_be_read_whole_is_refused_by_name_and_leaves_no_disk`.
+
+The fix's first tests were seen to fail without it.

@@ -17,3 +17,4 @@ Kelpie reads the image's flag for a parent, and says to merge the checkpoints. T
 ## Tests
 
 `an_image_that_cannot_be_read_whole_is_refused_by_name_and_leaves_no_disk`.
+It wasn't seen to fail for this image without the fix. The outside script no longer shows it.

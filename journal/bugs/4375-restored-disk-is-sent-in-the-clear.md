@@ -23,3 +23,5 @@ One more listing for a disk's first plain backup.
 ## Tests
 
 `a_restored_disk_is_not_sent_in_the_clear_unasked`.
+
+The fix's first tests were seen to fail without it.

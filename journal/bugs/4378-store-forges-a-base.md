@@ -21,3 +21,5 @@ A backup that was forged in this way is signed and whole, so `verify` passes it,
 ## Tests
 
 `no_backup_is_built_on_a_record_that_was_forged_for_one_reading` and `no_backup_is_built_on_another_disks_of_the_same_key`.
+
+The fix's first tests were seen to fail without it.

@@ -23,3 +23,5 @@ A listing, and up to five small requests for each increment that is pruned or un
 ## Tests
 
 `verify_names_a_backup_whose_manifest_is_missing_and_a_prune_puts_that_back`.
+
+The fix's first tests were seen to fail without it.
