@@ -21,3 +21,5 @@ One quick check for each restore, and two for one that resumes. It reads no data
 ## Tests
 
 `a_restore_begins_again_if_its_draft_has_lost_blocks`. It doesn't reach the check before the rename with a loss.
+
+The tests were seen to fail without the fix.

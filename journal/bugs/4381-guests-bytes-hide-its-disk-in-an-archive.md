@@ -21,3 +21,5 @@ An archive that has a long HTML or XML file beside its disk, other than an OVF d
 ## Tests
 
 `a_guests_bytes_never_have_its_disk_in_an_archive_passed_over_for_another_file`.
+
+The tests were seen to fail without the fix.

@@ -21,3 +21,5 @@ A file that is cut short, and is piped in with both flags and its own short size
 ## Tests
 
 `a_raw_image_must_be_as_long_as_its_partition_table_says` and `a_raw_image_must_be_as_long_as_its_superblock_says` asked for that refusal, and now ask for the same bytes. They still ask for it with `--size` alone.
+
+The tests were seen to fail without the fix.
