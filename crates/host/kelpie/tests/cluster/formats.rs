@@ -204,7 +204,7 @@ fn opens_whole(archive: &str, start: Start) {
         upgraded.check_every_byte();
         if format >= 12 {
             // The restore has suspended them.
-            upgraded.cluster.run("token confirm");
+            upgraded.cluster.run("token confirm valid");
         }
         upgraded.check_labels_and_tokens();
         upgraded.carry_on();
