@@ -14,6 +14,8 @@ Only the client noticed, since a token names the old secret's authority. The nod
 
 Each node notes the id of the secret that it last used with the voters, in the file `secret-id`. If it starts without that one, and the epoch hasn't retired it, it refuses the tokens of its stored epoch at once, and has the voters suspend each. Format 11 can't suspend, so there the refusal lasts until the upgrade. With no such file, as at the first start of this release, it suspects nothing.
 
+At first one node's word was enough. An outside test of this fix, by a model, started one host with only the new secret during a routine change, and every token was suspended. Now nothing is suspended until a majority of the voters say which secrets they have, and none has the old one. That host refuses the tokens by itself until the change is made. The same test found [bug 4338](4338-upgrade-after-going-back-suspends-tokens.md).
+
 These were weighed, and not built:
 
 | Choice | Why not |
@@ -26,4 +28,6 @@ It costs an epoch for each token. A host that was away at the time suspends the 
 
 ## Tests
 
-`tokens_are_suspended_when_a_lost_secret_is_replaced_but_not_for_one_hosts_wrong_file_nor_again_later`, on real nodes. `the_secret_changes_under_load_with_one_host_down_and_one_restarting` has a host that misses a routine change.
+`tokens_are_suspended_when_a_lost_secret_is_replaced_but_not_for_one_hosts_wrong_file_nor_again_later`, on real nodes, and `a_host_that_starts_with_only_the_new_secret_during_a_change_suspends_no_token`. `the_secret_changes_under_load_with_one_host_down_and_one_restarting` has a host that misses a routine change.
+
+No test here was run without the fix. The outside test's own script showed the bug on 0.4.0, and no longer does.

@@ -435,7 +435,12 @@ impl Membership {
         self.0.ledger().retired_secrets.clone()
     }
 
-    /// Likewise the digests of its tokens.
+    /// Whether the voters are known to be without this secret.
+    pub async fn is_secret_gone(&self, id: kelpie_epoch::SecretId) -> bool {
+        self.0.is_secret_gone(id).await
+    }
+
+    /// Like the retired secrets, the digests of its tokens.
     pub fn token_digests(&self) -> Vec<[u8; 32]> {
         self.0.ledger().tokens.values().map(|token| token.digest).collect()
     }

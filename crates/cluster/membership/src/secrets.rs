@@ -39,6 +39,23 @@ impl Node {
         looking.await
     }
 
+    /// Whether a majority of the voters say which secrets they have, and no voter that answers has this one.
+    pub async fn is_secret_gone(self: &Rc<Self>, id: SecretId) -> bool {
+        let ledger = self.ledger();
+        let answers = ledger.voting_members().map(async |voter| {
+            if voter.id == self.identity.node {
+                return self.held_secrets().await;
+            }
+            match self.ask_briefly(&self.address_of(voter), Ask::Secrets).await?.body {
+                Answer::Secrets(held) => held,
+                _ => None,
+            }
+        });
+        let held = Vec::from_iter(futures::future::join_all(answers).await.into_iter().flatten());
+        held.len() > ledger.voters.len() / 2
+            && held.iter().all(|it| it.newest != id && it.older.iter().all(|old| old.id != id))
+    }
+
     pub async fn draft_change_of_secret(self: &Rc<Self>, why: SecretChange) -> Result<Request, RequestError> {
         if why == SecretChange::Leaked && !self.ledger().allows(Feature::LeakedSecrets) {
             return Err(RequestError::Refused(

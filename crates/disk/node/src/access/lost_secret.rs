@@ -20,6 +20,8 @@ use crate::wiring::context::Context;
 
 const FILE: &str = "secret-id";
 const LOOK_EVERY: Duration = Duration::from_secs(1);
+/// Each voter syncs its files to answer.
+const ASK_VOTERS_EVERY: Duration = Duration::from_secs(3);
 /// Each suspension takes an epoch, so the other nodes leave them to the voters for so long.
 const VOTERS_HEAD_START: Duration = Duration::from_secs(60);
 
@@ -94,9 +96,13 @@ impl LostSecret {
         if !cx.peers.view().voters.contains(&cx.peers.me()) {
             cx.rt().sleep(VOTERS_HEAD_START).await;
         }
-        // Only then does the view show that the secret was never retired.
-        while catch_up_with_voters(cx).await.is_err() {
-            cx.rt().sleep(LOOK_EVERY).await;
+        let Some(secret) = self.noted.borrow().as_ref().map(|noted| noted.0) else {
+            return std::future::pending().await;
+        };
+        // During a change, this host alone may have given it up. If the voters have too, only a view from afterwards shows
+        // that they haven't retired it.
+        while !cx.membership.is_secret_gone(secret).await || catch_up_with_voters(cx).await.is_err() {
+            cx.rt().sleep(ASK_VOTERS_EVERY).await;
         }
         loop {
             let view = cx.peers.view();

@@ -280,6 +280,29 @@ fn tokens_are_suspended_when_a_lost_secret_is_replaced_but_not_for_one_hosts_wro
     await_service(&cluster, &old);
 }
 
+/// Bug 4333.
+#[test]
+fn a_host_that_starts_with_only_the_new_secret_during_a_change_suspends_no_token() {
+    let mut cluster = start(3);
+    let token = issue(&cluster, "panel --role viewer");
+    until("the secret to be noted", || cluster.data(2).join("secret-id").exists(), |&is_noted| is_noted);
+    cluster.shell("cp secret old; $KELPIE secret >secret.new");
+    give_new_secret(&cluster, &[0, 1]);
+    for node in [0, 1] {
+        let status = || status_with(&cluster, node, "KELPIE_SECRET_FILE=secret.new");
+        until("the new secret", status, |it| !it.stdout.is_empty());
+    }
+    cluster.stop(2);
+    cluster.shell("cp secret.new secret-2");
+    cluster.revive(&[2]);
+    cluster.await_ok();
+    // Nothing shows that it has decided against a suspension, which would have taken well under this.
+    std::thread::sleep(std::time::Duration::from_secs(4));
+    assert_eq!(cluster.via(0, "token list")[0]["suspended"], false);
+    change_secret(&cluster);
+    until("the token to be taken", || with_token(&cluster, 2, &token, "disk list"), |it| it.code == Some(0));
+}
+
 /// Gives a cluster whose folders have gone back to before a change of its secret, and a token from before both.
 fn restore_to_before_a_change() -> (Cluster, String) {
     let mut cluster = start(3);
