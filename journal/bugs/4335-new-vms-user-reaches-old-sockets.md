@@ -16,6 +16,8 @@ At `release`, with no need of the node, the hook gives the folder root's group, 
 
 A link in the folder, `.domain`, says which domain had it last. That one gets it back, with whatever it left. Any other is refused until those sockets have been detached. The link also tells the hook's folders from those of VMs that libvirt doesn't run, which look the same.
 
+An outside test of this fix, by a model, started a domain twice at another's folder that had no link. libvirt follows the refusal with a `release`, which marked the folder as the refused domain's. Now a folder with no link is touched only if the domain's user is in its group.
+
 Closing the sockets instead wasn't built. That needs the node, and a detach closes a snapshot's sockets for every domain that is just starting ([2841](2841-stopped-domains-keep-snapshot-sockets.md)).
 
 Stopped domains that share a folder can no longer start beside each other's snapshots' sockets. A folder has no link until its domain has started or stopped under this release. After a crash, a new user whose VM has no Kelpie disk, so that no hook runs, can enter until the next domain of its group starts.
@@ -23,3 +25,5 @@ Stopped domains that share a folder can no longer start beside each other's snap
 ## Tests
 
 `no_later_user_of_a_stopped_domains_group_reaches_the_sockets_that_it_left`, under a real libvirtd.
+
+The first test on real nodes was seen to fail against the program of 0.4.0.

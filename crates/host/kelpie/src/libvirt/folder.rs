@@ -57,8 +57,10 @@ pub fn prepare_to_plug(socket: &Path, domain: &Domain) -> Result {
 pub fn park(sockets: &[String], domain: &Domain) -> Result {
     let _turn = Running::lock()?;
     for folder in BTreeSet::from_iter(sockets.iter().filter_map(|path| Path::new(path).parent())) {
-        // Only a domain that names its user gets its folder back.
-        let is_known = domain.user.is_some() || last_domain(folder).is_some();
+        // Only a domain that names its user gets its folder back. And this also follows a start that was refused the folder.
+        let was_its =
+            |found: Metadata| ids_of(domain).ok().flatten().is_some_and(|ids| is_in_group(ids, &found));
+        let is_known = last_domain(folder).is_some() || folder.metadata().is_ok_and(was_its);
         if is_known
             && folder.exists()
             && park_unless_used(folder, domain, sockets)?
@@ -97,6 +99,11 @@ fn is_like_own(folder: &Path, found: &Metadata) -> Result<bool> {
     Ok(found.uid() == node_user(folder)? && found.mode() & 0o7777 == MODE)
 }
 
+fn is_in_group((user, group): (u32, u32), found: &Metadata) -> bool {
+    let others = uzers::get_user_by_uid(user).and_then(|user| user.groups()).unwrap_or_default();
+    group == found.gid() || others.iter().any(|it| it.gid() == found.gid())
+}
+
 fn last_domain(folder: &Path) -> Option<String> {
     Some(fs::read_link(folder.join(MARK)).ok()?.to_str()?.into())
 }
@@ -129,9 +136,7 @@ fn prepare_for(socket: &Path, domain: &Domain) -> Result {
     if !is_like_own(folder, &found)? {
         return Ok(());
     }
-    let others = uzers::get_user_by_uid(user).and_then(|user| user.groups()).unwrap_or_default();
-    let is_in_group = group == found.gid() || others.iter().any(|it| it.gid() == found.gid());
-    if ![0, found.uid()].contains(&user) && !is_in_group {
+    if ![0, found.uid()].contains(&user) && !is_in_group((user, group), &found) {
         let sockets = sockets_in(folder)?;
         let is_parked_for_it =
             found.gid() == PARKED && last_domain(folder).is_some_and(|uuid| uuid == domain.uuid);

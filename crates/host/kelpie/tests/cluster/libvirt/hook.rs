@@ -62,6 +62,15 @@ fn no_later_user_of_a_stopped_domains_group_reaches_the_sockets_that_it_left() {
     hosts.virsh(0, "start web1 --paused");
     assert!(can_enter());
 
+    // Nor by trying twice, at a folder that an earlier release has left with its group and no mark.
+    hosts.virsh(0, "destroy web1");
+    hosts.shell(0, &format!("rm {folder}/.domain; chgrp vm-web1 {folder}"));
+    hosts.define_as(0, "heir", 2, |xml| without_snapshot(xml).replace("vm-web1", "libvirt-qemu"));
+    for _ in 0..2 {
+        hosts.try_virsh(0, "start heir --paused").exits(1).says("give it a folder of its own");
+    }
+    hosts.virsh(0, "start web1 --paused");
+
     // As after the host's crash. The next domain with that group is the first that could do harm.
     hosts.skip_hook(0, "release");
     hosts.virsh(0, "destroy web1");
