@@ -21,3 +21,5 @@ A disk that somebody has renamed within the trash has no id in its name. For tha
 ## Tests
 
 `an_undelete_by_the_name_in_the_trash_is_finished_by_its_repeat_wherever_it_was_cut`, on real nodes, cuts the command at every piece that it sends.
+
+The first test on real nodes was seen to fail against the program of 0.4.0.

@@ -24,3 +24,5 @@ It costs one small record in each log. A writer of 0.4.0 appends neither.
 ## Tests
 
 `no_command_on_a_name_reaches_the_disk_that_a_delete_has_taken_it_from`, in the simulator.
+
+No test here was run without the fix. The outside test's own script showed the bug on 0.4.0, and no longer does.

@@ -21,3 +21,5 @@ It costs one confirmation a second for each shard that has a disk in the trash. 
 ## Tests
 
 `time_in_which_the_network_is_down_or_every_node_is_paused_does_not_count`, in the simulator.
+
+No test here was run without the fix. The outside test's own script showed the bug on 0.4.0, and no longer does.

@@ -25,3 +25,5 @@ It costs the token `acme.` the names that have exactly such a form, as `acme.del
 ## Tests
 
 `a_made_up_name_is_reached_by_exactly_the_prefixes_that_reached_the_name_that_it_came_from`, and on real nodes `a_name_that_kelpie_makes_up_hands_no_disk_to_a_longer_prefix`.
+
+The first test on real nodes was seen to fail against the program of 0.4.0.

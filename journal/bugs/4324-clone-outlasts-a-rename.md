@@ -27,3 +27,5 @@ It costs a clone one more look-up, and a customer's attach two.
 ## Tests
 
 `no_command_reaches_a_disk_that_is_renamed_in_its_middle`, in the simulator, pauses each of 14 commands at seven points.
+
+No test here was run without the fix. The outside test's own script showed the bug on 0.4.0, and no longer does.

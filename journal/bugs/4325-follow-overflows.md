@@ -17,3 +17,5 @@ The sum saturates, and [the API refuses such a ticket](4326-ticket-from-the-futu
 ## Tests
 
 `a_follow_whose_count_is_the_greatest_is_refused`, in the simulator, and the table of bug 4326.
+
+No test here was run without the fix. The outside test's own script showed the bug on 0.4.0, and no longer does.

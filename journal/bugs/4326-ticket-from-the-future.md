@@ -23,3 +23,5 @@ At first a caller with no prefix was told `superseded` if the name was no longer
 ## Tests
 
 `every_command_is_refused_with_a_ticket_from_before_a_rename_from_the_future_or_for_another_disk`, on real nodes, sends 23 commands with seven bad tickets, as the secret and as each role with and without a prefix. No count may rise. Three older tests count a command's calls, and now count the check too, and one that sends made-up tickets now allows `wrong_ticket`. `a_late_delete_is_not_told_to_try_again_once_its_name_is_another_disks` holds the answer to a late ticket.
+
+The first test on real nodes was seen to fail against the program of 0.4.0.

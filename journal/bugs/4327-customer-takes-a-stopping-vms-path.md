@@ -17,3 +17,5 @@ It is skipped only if the socket serves the very disk that asks. Nothing else th
 ## Tests
 
 `a_customer_does_not_get_anothers_path_by_asking_before_its_node_has_heard_of_the_detach`, in the simulator, needs no race.
+
+No test here was run without the fix. The outside test's own script showed the bug on 0.4.0, and no longer does.

@@ -17,3 +17,5 @@ It replaces one only if the asker reaches its disk, or its snapshot has gone, an
 ## Tests
 
 `nor_by_asking_for_its_path_under_that_name`, on real nodes.
+
+The first test on real nodes was seen to fail against the program of 0.4.0.

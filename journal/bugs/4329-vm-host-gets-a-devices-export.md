@@ -17,3 +17,5 @@ A vm-host may not attach or follow for a device's owner, and a device's part doe
 ## Tests
 
 `a_vm_host_is_not_told_the_export_of_a_device_at_its_node`, on real nodes.
+
+The first test on real nodes was seen to fail against the program of 0.4.0.

@@ -19,3 +19,5 @@ It costs one netlink call for each URL that another host opens over plain TCP. A
 ## Tests
 
 `a_hidden_client_is_another_hosts_only_if_neither_end_shows_that_it_is_this_ones` tries each of the host's addresses.
+
+No test here was run without the fix. The outside test's own script showed the bug on 0.4.0, and no longer does.

@@ -21,3 +21,5 @@ Deleting the `.new` files ends no URL. `kelpie` uses the new secret as soon as i
 ## Tests
 
 `no_url_of_a_new_secret_outlasts_a_change_after_a_leak`, on real nodes.
+
+The first test on real nodes was seen to fail against the program of 0.4.0.

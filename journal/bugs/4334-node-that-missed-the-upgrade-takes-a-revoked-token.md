@@ -21,3 +21,5 @@ It costs tokens their use while the voters are silent, in format 11 as in 12. Th
 ## Tests
 
 `a_revocation_holds_at_a_node_that_has_missed_the_upgrade`, in the simulator.
+
+No test here was run without the fix. The outside test's own script showed the bug on 0.4.0, and no longer does.

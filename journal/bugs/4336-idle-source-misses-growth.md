@@ -17,3 +17,5 @@ It keeps the larger of the two, since a reserved disk only grows.
 ## Tests
 
 `an_idle_source_learns_of_growth_after_a_migration_that_took_its_log_was_called_off`, in the simulator.
+
+No test here was run without the fix. The outside test's own script showed the bug on 0.4.0, and no longer does.
