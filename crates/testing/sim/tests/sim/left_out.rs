@@ -322,7 +322,7 @@ enum Vacancy {
 }
 
 /// The disk's gateway runs on, with its client, while all other hosts' volumes go back. Two start before the rest.
-async fn restore_around_a_writer(
+async fn restore_around_a_writer_unconfirmed(
     cluster: &Cluster,
     vacancy: Vacancy,
     last_wait: std::time::Duration,
@@ -354,8 +354,26 @@ async fn restore_around_a_writer(
     }
     drop(guest);
     rest.iter().for_each(|&it| cluster.start(it));
-    confirm_if_asked(cluster).await;
     LeftOut { node, backups }
+}
+
+async fn restore_around_a_writer(
+    cluster: &Cluster,
+    vacancy: Vacancy,
+    last_wait: std::time::Duration,
+) -> LeftOut {
+    let left_out = restore_around_a_writer_unconfirmed(cluster, vacancy, last_wait).await;
+    if let Vacancy::Drain = vacancy {
+        // In a quarter of the seeds the first confirmation only finishes the drain's epoch, which is bug 3523.
+        cluster.sleep(secs(10)).await;
+        let server = cluster.any_server().await;
+        if server.is_confirmation_advised().await {
+            let outcome = server.administer(ClusterCommand::ConfirmVoter).await;
+            assert!(matches!(outcome, Some(Ok(()) | Err(kelpie_node_api::Error::Unknown))), "{outcome:?}");
+        }
+    }
+    confirm_if_asked(cluster).await;
+    left_out
 }
 
 fn keep_the_backup_beside_a_writer(vacancy: Vacancy, last_wait: std::time::Duration) {
@@ -503,7 +521,8 @@ fn a_reboot_just_after_the_confirmation_hides_no_fork_beside_a_node_that_never_s
 fn one_confirmation_is_enough_beside_a_node_that_never_stopped() {
     for seed in 7..20 {
         Cluster::simulate(seed, Layout::of(7), async |cluster| {
-            restore_around_a_writer(&cluster, Vacancy::Drain, 8 * QUIET).await;
+            restore_around_a_writer_unconfirmed(&cluster, Vacancy::Drain, 8 * QUIET).await;
+            confirm_if_asked(&cluster).await;
         });
     }
 }

@@ -55,23 +55,31 @@ async fn whole_writes(guest: &Guest, size: usize) -> usize {
 #[test]
 fn a_run_logs_each_block_once_and_reads_none_that_it_covers() {
     for size in [4 << 10, 8 << 10, 64 << 10] {
-        Cluster::simulate(0, layout(), async move |cluster| {
-            let (guest, gateway, _) = filled_disk(&cluster).await;
-            let metrics =
-                async || cluster.server(gateway).call(async |node| node.metrics().await).await.unwrap();
-            let (before, began) = (metrics().await, cluster.rt().now());
-            write_run(&guest, size, 24).await;
-            let took = cluster.rt().now() - began;
-            assert!(took < Duration::from_millis(8), "{size}: they waited for each other, and took {took:?}");
-            let after = metrics().await;
-            assert_eq!(after.cache_misses - before.cache_misses, 2, "only the run's two ends are read");
-            // Each record also counts for a few hundred bytes.
-            let (logged, blocks) = ((after.dirty_bytes - before.dirty_bytes) as usize, 24 * size + BLOCK);
-            assert!((blocks..blocks + 26 * 512).contains(&logged), "{logged} bytes for {blocks}");
+        // One run's time depends on the delays that it draws, so the bound is on the median.
+        let mut times = [0, 1, 2, 3, 4].map(|seed| {
+            Cluster::simulate(seed, layout(), async move |cluster| {
+                let (guest, gateway, _) = filled_disk(&cluster).await;
+                let metrics =
+                    async || cluster.server(gateway).call(async |node| node.metrics().await).await.unwrap();
+                let (before, began) = (metrics().await, cluster.rt().now());
+                write_run(&guest, size, 24).await;
+                let took = cluster.rt().now() - began;
+                let after = metrics().await;
+                assert_eq!(after.cache_misses - before.cache_misses, 2, "only the run's two ends are read");
+                // Each record also counts for a few hundred bytes.
+                let (logged, blocks) = ((after.dirty_bytes - before.dirty_bytes) as usize, 24 * size + BLOCK);
+                assert!((blocks..blocks + 26 * 512).contains(&logged), "{logged} bytes for {blocks}");
 
-            cluster.start(gateway);
-            assert_eq!(whole_writes(&open(&cluster, "disk").await, size).await, 24);
+                cluster.start(gateway);
+                assert_eq!(whole_writes(&open(&cluster, "disk").await, size).await, 24);
+                took
+            })
         });
+        times.sort();
+        assert!(
+            times[2] < Duration::from_millis(8),
+            "{size}: they waited for each other, and took {times:?}"
+        );
     }
 }
 

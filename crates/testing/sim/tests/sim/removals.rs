@@ -307,7 +307,9 @@ fn overtaken_by_a_removal_before(
         cluster.machine(5).kill();
         cluster.sleep(secs(2)).await;
         let removal = async {
-            administer(&cluster, ClusterCommand::Remove { nodes: vec!["n5".into()], yes: true }).await;
+            // Not at any node, since n3 is cut off.
+            let remove = ClusterCommand::Remove { nodes: vec!["n5".into()], yes: true };
+            assert_eq!(server.administer(remove).await, Some(Ok(())));
             cluster.machine(3).set_isolated(false);
         };
         let (late, ()) = futures::join!(send(3, command.clone(), first), removal);
