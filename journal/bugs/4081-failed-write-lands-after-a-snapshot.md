@@ -68,3 +68,11 @@ A write that has no record yet now keeps an edge only within the session that it
 **Cost.** None on a write's path: its bytes were held until its answer anyway. After a takeover, an unaligned write that had no record reads its edges again. If a write has failed beside an awaited unaligned one, the disk's writes wait for one read. If that block can't be read, they wait until the awaited write fails, which under `--outage wait` is never.
 
 **Tests.** The model `failed_writes` has three writes, two takeovers and eight rules, and a counterexample without any one of them. Five scripts in `failed_writes.rs` and two in `full_vms.rs` failed before this fix.
+
+## Attack
+
+An outside test of the second fix, by a model, found no wrong data, but a regression in 2 runs of 6. After a cut of 26 s, a queue of misaligned writes went on failing for 4 s with the cluster back. Each write that expired during a read made the next one's first block needed, and only the blocks that had been needed at first were read.
+
+Once one block is needed, the edges of all awaited writes are now read together. `a_run_whose_writes_fail_in_turn_goes_on_once_its_gateway_is_back` has that case. It was written with the change, and wasn't run without it.
+
+On real nodes, none of the three scripts of the test of recorded requests shows the bug any longer.

@@ -43,3 +43,5 @@ Sparing every node that is about to go out was only thought through: a slow host
 ## Tests
 
 `a_node_that_keeps_falling_is_up_at_once_unless_five_other_hosts_are` had waits of 0, 10 and 20 s before the fix. In `a_node_that_is_well_again_is_not_kept_down_until_it_goes_out`, the node went out. Bug 3701's tests are unchanged.
+
+The later outside test's script no longer shows it on real nodes.

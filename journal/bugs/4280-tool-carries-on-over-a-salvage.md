@@ -23,3 +23,5 @@ An import doesn't look at its draft's history before it names it. A loss after i
 ## Tests
 
 `salvage::tools::` in the simulator read zeros before the fix. The model `failed_writes` has a counterexample without `EndAtGap`, and the state has a unit test.
+
+The outside test's script no longer shows it on real nodes: the connection's reads fail, and the import exits 1.

@@ -22,4 +22,4 @@ A tool then gets errors. A VM's connection makes a new attachment if its reserva
 
 ## Tests
 
-`an_attachment_ends_if_the_keepers_have_no_room_to_save_a_committed_write_again`, in `gateway/src/state/tests.rs`.
+`an_attachment_ends_if_the_keepers_have_no_room_to_save_a_committed_write_again`, in `gateway/src/state/tests.rs`. It wasn't run without the fix.

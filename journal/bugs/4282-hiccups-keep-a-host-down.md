@@ -21,3 +21,5 @@ Letting falls expire while the node is down was only thought through. That takes
 ## Tests
 
 `hiccups_that_would_mark_no_node_down_keep_none_down`, in `membership/tests/membership/detection.rs`, left the node down before the fix.
+
+The outside test's script no longer shows it on real nodes.

@@ -20,7 +20,7 @@ What keeps a restored block safe is that the writer was confirmed by its keepers
 2. It has its keepers confirm it.
 3. It sends its changes with that incarnation (`MergeInto`), and the holder takes them if it is still its own.
 
-Older releases reject the first call unread, and so are never sent the second. **Until three hosts run this release, the bug remains.**
+Older releases reject the first call unread and at once, and so are never sent the second. **Until three hosts run this release, the bug remains.**
 
 | Option | |
 |---|---|
@@ -35,3 +35,5 @@ The rules for freeing ([3522](3522-survivor-s-checkpoint-frees-restored-blocks.m
 ## Tests
 
 The model `late_writers` holds with the new calls, and has a counterexample without `NamePresentIncarnation` or `ConfirmAfterAsking`. `resuming::a_disk_that_opens_while_the_voters_wait_takes_more_writes_than_its_gateway_has_memory` timed out before the fix.
+
+The outside test's script now writes 100 MiB with no error in each of its three cases, on real nodes.
