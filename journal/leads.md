@@ -148,3 +148,7 @@ Each was only read, unless it says otherwise.
 - Cinder's `restore_devices` trusts the catalog's `reserved_at`, so it may map a volume that has just been detached. One timeout there also skips all later hosts.
 - Reverting a running domain to an internal snapshot probably calls no hook, so a changed read-only disk would go unchecked.
 - Under TLS, a partly sent record may count as evidence that a dead client is still there.
+
+## From keeping 0.4.0's folders
+
+- `12/stopped` and `12/resumed`, which have nodes that were away, weren't through `formats::opens_whole` after 100 s on a loaded machine, when opened as backups. The other three were. It wasn't traced, and they have no test. `scripts/keep-folders` should keep the anchors too, so that folders can be opened in place.

@@ -53,3 +53,5 @@ The random tests had missed it, although their drives already kept any subset of
 - `kelpie-sim --laps` goes round the files first, and then cuts in the middle of writes. Its guest writes sparse words that keep the CRC wherever a frame puts them, zeros, and copies of keepers' frames. `sabotage::ignore_stamps` requires that it catches the switch.
 - The guests of `scripts/power-cuts` write the same kinds, and it has a trial `laps`.
 - The kept folders `12/torn` have such frames, as 0.4.0 wrote them.
+
+The outside test's script no longer shows it, in one run of each of its three forms. The changed `scripts/power-cuts` hasn't been run.

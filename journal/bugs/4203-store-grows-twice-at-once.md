@@ -29,3 +29,5 @@ None.
 `Drive::share_space` has the simulated free space change between any two calls, and the random fault `FullDrives` uses it on a quarter of the drives that it fills.
 
 The store's `space::no_page_is_given_out_twice_while_another_program_takes_and_frees_the_drive` lost a block at its eighth seed without the fix. Its first form, on a new store, passed: only a store whose spare pages are scraps grows while it lacks none.
+
+The outside test's script no longer shows it, in one run.

@@ -31,3 +31,5 @@ An outside test of that fix, by a model, paused seven hosts' only drives for 7 s
 `fitness::an_idle_node_whose_last_drive_hangs_is_repaired`, `a_node_whose_last_drive_fails_every_read_is_repaired` and `a_node_whose_last_drive_returns_rubbish_is_repaired`, with the data directory, one drive and two.
 
 They weren't run without the fix.
+
+The outside test's script no longer shows it, in one run with the hang and one with failing reads.

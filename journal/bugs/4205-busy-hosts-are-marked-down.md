@@ -30,3 +30,5 @@ An outside test of that fix, by a model, capped one host's drive at 5 reads and 
 `fitness::drives_that_are_busy_with_reads_are_not_taken_for_hung`, and for the other side `a_drive_that_holds_one_sync_is_stalled_however_much_else_it_ends`.
 
 They weren't run without the fix. The busy test's writes may fail, since readers starve them on the simulated drive.
+
+The outside tests' scripts for this and for bug 4206 weren't run again, nor those of the two attacks.

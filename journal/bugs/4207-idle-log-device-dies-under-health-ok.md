@@ -23,3 +23,5 @@ A synced write of a page every 4 s.
 `fitness::an_idle_log_device_that_dies_or_hangs_is_noticed_within_seconds`, at four moments.
 
 It wasn't run without the fix.
+
+The outside test's script no longer shows it, in one run of each form.

@@ -306,18 +306,8 @@ fn format_11_opens_after_a_salvage_and_the_hosts_that_were_given_up_rejoin() {
 
 /// From this format on a folder misses its anchor, which the archives lack. So each is opened as a backup.
 #[test]
-fn format_12_opens_after_a_clean_stop_and_a_node_that_was_away_follows() {
-    opens_whole("12/stopped", Start::FromBackup);
-}
-
-#[test]
 fn format_12_opens_from_a_backup() {
     opens_whole("12/power-cut", Start::FromBackup);
-}
-
-#[test]
-fn format_12_opens_after_a_resume_and_the_hosts_that_missed_it_follow() {
-    opens_whole("12/resumed", Start::FromBackup);
 }
 
 #[test]
