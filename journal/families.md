@@ -24,7 +24,16 @@ A group's maker is slowed, and its disks are written and written back while thei
 - **One seed with a power cut and a rollback billed a clone five blocks more than the model.** By reading, its parent had merged blocks that a snapshot on the abandoned line still kept, so they were stored twice and billed rightly. That wasn't confirmed, and is among [the leads](leads.md).
 - **A power cut of three nodes** waits for `confirm-voter`, so only larger clusters get one.
 
-RATES
+## What it catches
+
+A seed takes about 2 s of CPU. Seeds 0 to 63 pass. With each fix taken out by its rule:
+
+| Rule | Bug | Seeds that fail |
+|---|---|--:|
+| `IgnorePendingSnapshots` | 4240 | 1 of 12 |
+| `AskReleasedParents` | 4241 | 3 of 6 |
+| `CompareOnlyNeighbours` | 4242 | 9 of 64 |
+| `TrustShrinkingSenders` | 4243 | 1 of 6 |
 
 ## What it doesn't cover
 

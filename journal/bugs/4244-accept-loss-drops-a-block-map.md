@@ -20,6 +20,10 @@ Before any salvage, every node looks for the cached roots, directories, pages an
 
 It is a new call, which an older node rejects. A node also does the same when it is asked to salvage, in case the caller is older.
 
+## What failed
+
+An outside test of this fix, by a model, cut a gateway off from one survivor during `accept-loss`. Ten roots then stayed on two hosts under health `ok`: the homes had compared their copies before the pages came, and nothing told them to again. Now each node has the partitions of the pages that it looked for compared. No test in the project repeats that.
+
 ## Cost
 
 Up to 15 s more for `accept-loss`, if pages can't be stored. A gateway that has restarted since the loss has no cache, so the runbook says to leave the nodes running. Cached *blocks* are still given up.

@@ -30,9 +30,11 @@ impl Gateway {
     pub async fn empty_caches(&self) {
         let cached = self.cache.inodes.contents();
         let at_risk = RefCell::new(BTreeSet::from_iter(cached.keys().copied()));
+        let mut by_partition = BTreeMap::new();
         let rescue = async {
             let missing = self.objects.missing(versions(cached.keys().copied()), &[]).await;
             at_risk.replace(missing.keys().copied().collect());
+            by_partition.extend(missing.keys().map(|&id| (id.partition(), id)));
             let mut by_disk = BTreeMap::<DiskId, Vec<_>>::new();
             missing.into_keys().for_each(|id| by_disk.entry(id.disk).or_default().push(id));
             let rescue_disk = async |(disk, mut pages): (DiskId, Vec<ObjectId>)| {
@@ -49,6 +51,12 @@ impl Gateway {
             stream::iter(by_disk).for_each_concurrent(DISKS_AT_ONCE, rescue_disk).await;
         };
         let _ = self.rt().timeout(timeouts::RESCUE, rescue).await;
+        // A page may have reached only some of its homes, which compared their copies before it came.
+        let objects = self.objects.clone();
+        self.rt().spawn(async move {
+            let prompts = stream::iter(by_partition.into_values());
+            prompts.for_each_concurrent(DISKS_AT_ONCE, |page| objects.prompt_recovery(page)).await;
+        });
         let at_risk = at_risk.into_inner();
         if !at_risk.is_empty() {
             let disks = BTreeSet::from_iter(at_risk.iter().map(|id| id.disk.0));

@@ -209,7 +209,8 @@ fn compare_only_neighbours() {
 fn trust_shrinking_senders() {
     families_catch(
         Rule::TrustShrinkingSenders,
-        WRONG,
+        // An answer or a bill, whichever comes first.
+        "wrong ",
         families::a_mirror_that_shrinks_keeps_nothing_beyond_its_end,
     );
 }
