@@ -833,6 +833,7 @@ Each bug that isn't fixed is among the [known issues](../../README.md#known-issu
 | [4209](4209-three-drives-destroy-one-last-write.md) | if three drives each destroy the same last write in a power cut, the disk goes on without it | **open** |
 | [4210](4210-voter-is-replaced-by-its-own-vote.md) | a voter that comes back on its own data directory is replaced by the empty one that had asked | fixed |
 | [4211](4211-hot-object-outruns-a-drain.md) | `drive drain` never ends while a guest keeps overwriting one object | fixed |
+| [4212](4212-repair-is-late-after-every-node-has-restarted.md) | after every node has restarted, the last of a repair can be late beside slow hosts | **open** |
 | [4240](4240-pending-snapshot-loses-inherited-blocks.md) | a group's snapshot of a clone loses the blocks that it inherited | fixed |
 | [4241](4241-flattened-clone-is-never-billed.md) | an imported or flattened disk is never measured once its parent has gone | fixed |
 | [4242](4242-rollback-bills-blocks-twice.md) | after a rollback, blocks that snapshots share are billed twice | fixed |
@@ -864,6 +865,8 @@ Each bug that isn't fixed is among the [known issues](../../README.md#known-issu
 | [4334](4334-node-that-missed-the-upgrade-takes-a-revoked-token.md) | a node that missed `cluster upgrade` takes a revoked token | fixed |
 | [4335](4335-new-vms-user-reaches-old-sockets.md) | a new VM's user can read a deleted VM's snapshot, or write its disk | fixed |
 | [4336](4336-idle-source-misses-growth.md) | after a migration is called off, `disk resize --reconnect` succeeds, and QEMU keeps the old size | fixed |
+| [4337](4337-socket-keeps-an-earlier-token.md) | after going back and upgrading again, a snapshot's socket ends with an earlier token | **open** |
+| [4338](4338-upgrade-after-going-back-suspends-tokens.md) | a host that was back on 0.4.0 while a lost secret was replaced suspends the new tokens | **open** |
 | [4360](4360-csi-formats-for-a-files-contents.md) | a file's contents make the CSI driver format a volume that is in use | fixed |
 | [4361](4361-half-formatted-volume-grows.md) | a CSI volume whose formatting was cut short never mounts once it has grown | fixed |
 | [4362](4362-proxmox-gives-a-renamed-disk.md) | Proxmox gives a new VM another customer's disk, after a rename | fixed |
