@@ -220,6 +220,7 @@ Each has the problem, the options and their figures, what was chosen, and what w
 | [changed-tests-core](changed-tests-core.md) | whether the fault tests that changed with them are as strict |
 | [changed-tests-clients](changed-tests-clients.md) | whether the clients' fault tests are as strict as they were |
 | [changed-tests-0.4.0](changed-tests-0.4.0.md) | the same for anchors, the rule of a tenth, single connections and the new CI, and the bug that a larger cluster hid |
+| [changed-tests-0.4.1](changed-tests-0.4.1.md) | the same for the fixes of 0.4.1, and two limits on time that were loosened |
 
 | Measurements | |
 |---|---|
