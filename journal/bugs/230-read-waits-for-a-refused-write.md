@@ -33,6 +33,8 @@ NBD could instead ask for new evidence of the client before such a write lands, 
 An outside test of recorded requests found that the two waits add up. A read [queued for 24 s](2661-read-waits-behind-its-own-writes.md), and so took its place behind another connection's write that was sent 10 s after it. It failed after 25 s.
 It could wait for that write only by passing the 30 s. It could pass it only if the order of a disk's requests went by when each front end first saw them, and a mistake there gives wrong answers. That case has no test of its own.
 
+A later outside test of recorded requests, by a model, showed the migration's case on real nodes of 0.4.0, in 4 runs of 4 (S18, R9). With `--outage wait` the destination's read had no answer in 35 s. In a random run with `--outage fail`, three reads waited 24.6 s, until the source's writes had failed. It hasn't been rerun since [bug 4081](4081-failed-write-lands-after-a-snapshot.md)'s fix changed how withheld writes are kept.
+
 ## Cost
 
 A read that can't be made on a disk that lacks space fails after 27 s, and not 25.

@@ -9,6 +9,7 @@ Known issue: **Full drives.** While drives are full and over 8 MiB of a client's
 ## How it showed
 
 An outside test of recorded requests had 12 writes of 1 MiB waiting, and read a block that nobody wrote. Under `--outage wait`, qemu-io had no answer in 60 s. Under `fail` it waited 25 s, as did a vhost-user client. With three writes it waited 0.3 s. That breaks S18.
+A later one, by a model, repeated it on 0.4.0 in 4 runs of 4. With `--outage wait` a read behind 12 MiB of writes had no answer in 35 s, and one behind 2 MiB passed.
 
 ## Cause
 

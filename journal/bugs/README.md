@@ -893,5 +893,62 @@ Each bug that isn't fixed is among the [known issues](../../README.md#known-issu
 | [4400](4400-reads-fail-while-data-moves.md) | reads fail while data is moving to new hosts | fixed |
 | [4401](4401-slow-drive-fails-a-moved-disks-reads.md) | one slow drive fails the reads of a disk that has just moved | fixed |
 | [4402](4402-read-waits-for-a-hung-drive-beside-pieces.md) | a read waits 6 s for one hung drive, though well hosts have every block | fixed |
+| [4500](4500-readers-starve-write-back.md) | guests that only read stop write-back and repair, and other guests' writes fail | **open** |
+| [4501](4501-slow-drives-stop-a-disk.md) | on slow drives a disk stops for 25 s, though the mean wait is a fraction of a second | **open** |
+| [4502](4502-failing-log-device-restarts-for-ever.md) | a log device that fails only the logs' writes makes its node exit once a second, without end | **open** |
+| [4503](4503-failing-last-drive-never-goes-out.md) | a node whose only drive fails its writes of objects never goes out | **open** |
+| [4504](4504-slow-source-holds-up-repair.md) | one host with a slow link holds up the repair of well hosts | **open** |
+| [4505](4505-unsaved-anchor-stops-every-disk.md) | after a power cut, one anchor that can't be saved stops every disk, while `status` says that disks are served | **open** |
+| [4506](4506-deleted-disks-snapshot-hangs.md) | a read of a deleted disk's snapshot hangs, instead of failing | **open** |
+| [4507](4507-group-waits-for-another-disks-queue.md) | a group of snapshots holds one guest's writes until another disk's queue has drained | **open** |
+| [4508](4508-accept-loss-seats-a-new-host-alone.md) | `accept-loss` makes a new host the only voter before it has joined, and can't then be repeated | **open** |
+| [4509](4509-cloned-host-takes-the-originals-place.md) | a cloned host takes the original's place at its next restart | **open** |
+| [4510](4510-hung-gateway-misses-a-new-era.md) | a gateway-only node with a hung drive and no client never takes on a new era | **open** |
+| [4511](4511-emptied-gateway-cannot-join.md) | an emptied gateway-only node can't join while the hosts in its `join` are away | **open** |
+| [4512](4512-limited-device-fails-as-it-grows.md) | on Linux 6.12, a busy device with a rate limit gets I/O errors when its disk is grown | **open** |
+| [4513](4513-take-over-takes-a-running-vms-disk.md) | `--take-over` or a plain `detach` takes a running VM's disk if its migration's source is still listed | **open** |
+| [4514](4514-follow-fences-and-then-refuses.md) | `attach --follow --force` fences the running VM, and then refuses its own socket | **open** |
+| [4515](4515-outage-wait-misses-a-running-guest.md) | `--outage wait` succeeds and is shown, but a running guest still gets errors | **open** |
+| [4516](4516-managed-follow-ignores-outage.md) | `attach --follow --managed` ignores `--outage` | **open** |
+| [4517](4517-waiting-write-freezes-a-device.md) | on full drives, one waiting write stops all of a device's reads once its disk is grown or its node restarts | **open** |
+| [4518](4518-device-waits-despite-outage-fail.md) | a device with `--outage fail` waits without limit if its node restarts during an outage | **open** |
+| [4519](4519-grow-in-a-migration-pauses-the-guest.md) | `kelpie libvirt grow` during a migration leaves an NBD guest paused | **open** |
+| [4520](4520-hung-store-stops-every-schedule.md) | one store that hangs stops every schedule | **open** |
+| [4521](4521-unfinished-backups-keep-a-store-full.md) | after a store has filled once, unfinished backups keep it full | **open** |
+| [4522](4522-schedule-matches-nothing-silently.md) | a schedule that can match no disk is accepted, and nothing says that it backs nothing up | **open** |
+| [4523](4523-made-up-runs-stall-the-runner.md) | one customer's made-up runs stall the runner for everybody | **open** |
+| [4524](4524-mirror-ends-while-the-name-is-free.md) | `mirror --every` ends for good if its original's name is free for a moment | **open** |
+| [4525](4525-failed-mount-pins-a-volume.md) | after one failed mount, a Kubernetes volume can't leave its host or be deleted | **open** |
+| [4526](4526-cinder-restart-pins-a-volume.md) | a restart of Cinder during a job leaves the volume stuck at that host | **open** |
+| [4527](4527-cinder-upload-removes-a-device.md) | uploading a stopped VM's volume as an image removes that VM's device | **open** |
+| [4528](4528-ha-misses-a-volume-with-another-id.md) | Proxmox's HA can't recover a guest that has a volume with another id | **open** |
+| [4529](4529-dead-hosts-view-blocks-deletes.md) | while the host of an interrupted backup is down, a container's snapshot and volume can't be deleted | **open** |
+| [4530](4530-late-unmap-removes-a-later-device.md) | a late `unmap` removes a later `map`'s device | **open** |
+| [4531](4531-release-misses-an-earlier-attach.md) | `detach --owner` and `unmap` don't call off an earlier `attach` or `map` | **open** |
+| [4532](4532-csi-takes-a-renamed-volume-for-deleted.md) | CSI says that it has released and deleted a volume that was renamed out of its prefix | **open** |
+| [4533](4533-cloud-init-drive-cannot-be-regenerated.md) | a running Proxmox VM's cloud-init drive can't be regenerated | **open** |
+| [4534](4534-unplugged-read-only-drive-stays-in-use.md) | after a node's restart, an unplugged read-only drive can't be removed while its VM runs | **open** |
+| [4535](4535-parallel-plugs-spoil-a-restore.md) | disks that are attached together for hot-plugging make libvirt's hook refuse a sound restore | **open** |
+| [4536](4536-lone-plugged-disk-stays-reserved.md) | a hot-plugged disk stays reserved if its domain has no other disk of Kelpie's | **open** |
+| [4537](4537-readded-schedule-misses-its-first-run.md) | a schedule that is removed and added again can miss its first run | **open** |
+| [4538](4538-schedule-deletes-a-backups-base.md) | `backup create` fails if a schedule deletes the snapshot that it builds on | **open** |
+| [4539](4539-no-start-on-a-full-xfs.md) | a node can't start while its data directory is on a full XFS | **open** |
+| [4540](4540-customer-takes-all-nbd-connections.md) | one customer takes all of a node's NBD connections | **open** |
+| [4541](4541-arrivals-outgrow-memory.md) | one customer's calls to `/v1/node/arrivals` take a node far beyond its memory bound | **open** |
+| [4542](4542-refusals-outgrow-memory.md) | a refusal repeats a malformed body 14 times over, and unread ones take a node beyond its memory bound | **open** |
+| [4543](4543-labels-spend-others-tickets.md) | one customer's label commands spend another's tickets | **open** |
+| [4544](4544-runbook-skips-a-needed-step.md) | the runbook's restore with deleted anchors leaves every disk stopped | **open** |
+| [4545](4545-upgrade-exits-0-and-does-nothing.md) | `cluster upgrade` exits 0 and says that the format is the newest, and leaves it at 11 | **open** |
+| [4546](4546-swapped-mounts-look-like-a-lost-identity.md) | with two mounts swapped, the node says that its identity is gone, and advises `--rejoin` | **open** |
+| [4547](4547-access-log-leaves-changes-out.md) | the access log leaves out refused changes, and part of a large group of snapshots | **open** |
+| [4548](4548-month-is-refused.md) | `--every 1mo` and `--trash 1mo` are refused, and `1m` is a minute with no word | **open** |
+| [4549](4549-tree-matches-snapshots-by-name.md) | `disk tree` shows old clones under a new snapshot of the same name | **open** |
+| [4550](4550-old-backup-loop-fails-on-the-trash.md) | the nightly backup loop of 0.3.0's runbook fails once any disk is in the trash | **open** |
+| [4551](4551-dashboard-moves-its-stale-time.md) | the dashboard's "Out of date since" jumps to the time of a click | **open** |
+| [4552](4552-dashboard-shows-a-full-cluster.md) | after nodes return, the dashboard shows an empty cluster as full | **open** |
+| [4553](4553-dashboard-blames-the-serving-node.md) | the dashboard says that the serving node doesn't answer, when it waits for others | **open** |
+| [4554](4554-dashboard-search-misses-disks.md) | the dashboard's search ends at 50 disks with no word, and misses new ones | **open** |
+| [4555](4555-dashboard-title-stays-healthy.md) | the dashboard's title stays "Healthy" when its node has stopped | **open** |
+| [4556](4556-dashboard-focus-changes-disks.md) | the keyboard's focus moves to another disk as the dashboard's rows change places | **open** |
 
 <!-- End of the list. -->
