@@ -432,6 +432,10 @@ fn lose_page_of_mirror(page: Slot) -> (Cluster, Cluster, Image) {
     second.await_three_copies_and_no_more();
     let lost = holders_of_page(&second, page);
     second.destroy(&lost);
+    // Or `accept-loss` would store the page again from a cache.
+    let left = second.awake();
+    second.kill(&left);
+    second.revive(&left);
     let names = Vec::from_iter(lost.iter().map(|node| format!("n{node}"))).join(" ");
     let accept = || second.try_run(&format!("cluster accept-loss --yes {names}")).code;
     until("the loss to be accepted", accept, |it| *it == Some(0));
