@@ -36,3 +36,10 @@ No check for lost or wrong data in a fault test was loosened. Two limits on time
 - **Fills and trims.** Add the new kinds beside the old, in place of drawing them from the same share.
 
 Two tests that were new in this range have gone again. They opened 0.4.0's folders `12/stopped` and `12/resumed`, and didn't finish in 100 s on a loaded machine. That wasn't traced, and is only [a lead](leads.md#from-keeping-040s-folders), with no expected failure.
+
+## After that reading
+
+Nobody else has checked these.
+
+- `misaligned::a_run_logs_each_block_once_and_reads_none_that_it_covers` also bounds its slowest seed, at 9 ms, as advised above.
+- Two tests of a mirror that has lost a part of its map now restart the survivors before `accept-loss`, which would otherwise [store the page again](bugs/4244-accept-loss-drops-a-block-map.md). Their checks are unchanged.

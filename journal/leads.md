@@ -135,7 +135,7 @@ None of these was run.
 
 Each was only read, unless it says otherwise.
 
-- Three of 7,008 seeds failed at f184cbce, and schedules have shifted since. `--resumes --seed 84` ended with three hosts in one era and two in another, and never became healthy. In seed 722 the reply to a `Resend` passed the seed's limit of 800 KiB. Seed 1379 ran differently in every process. The simulator sorts the tasks that a `watch` wakes, but not the futures within one task, as in `holder/recovery/offer.rs`, which may be why.
+- Three of 7,008 seeds failed at f184cbce, and schedules have shifted since. One is [bug 4557](bugs/4557-power-cuts-after-a-resume-split-the-eras.md). In seed 722 the reply to a `Resend` passed the seed's limit of 800 KiB. Seed 1379 ran differently in every process. The simulator sorts the tasks that a `watch` wakes, but not the futures within one task, as in `holder/recovery/offer.rs`, which may be why.
 - A read that a checkpoint has overtaken [hears every node out](first-good-copy.md#what-is-left) before it tries the newer inode. Long reads of a range that is being written might starve so.
 - With only one or two distant hosts, a silent one keeps a search's turn for 500 ms.
 - Logs' searches of the whole cluster still skip their turn when four are under way.

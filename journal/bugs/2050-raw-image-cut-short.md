@@ -16,7 +16,7 @@ A raw image has no mark at its end, and a pipe ends in the same way whether or n
 
 ## Fix
 
-An image must be as long as its MBR or GPT says (`transfer/raw.rs`). That is checked for a pipe even with `--format raw`, which is how one cluster's export is fed to another's import. An image that was trimmed on purpose can be imported from a plain file with `--format raw`.
+An image must be as long as its MBR or GPT says (`transfer/raw.rs`). That is checked for a pipe too, unless it has both `--format raw` and its exact `--size` ([bug 4382](4382-whole-stream-is-refused-as-truncated.md)). An image that was trimmed on purpose can be imported from a plain file with `--format raw`.
 
 With no table, it must be as long as the superblock of ext2 to ext4, XFS, btrfs, ZFS, F2FS, NTFS, FAT, exFAT, SquashFS, EROFS, UFS, HFS+, LVM or ISO 9660 says.
 

@@ -54,4 +54,4 @@ The random tests had missed it, although their drives already kept any subset of
 - The guests of `scripts/power-cuts` write the same kinds, and it has a trial `laps`.
 - The kept folders `12/torn` have such frames, as 0.4.0 wrote them.
 
-The outside test's script no longer shows it, in one run of each of its three forms. The changed `scripts/power-cuts` hasn't been run.
+The outside test's script no longer shows it, in any of its three forms. All six trials of the changed `scripts/power-cuts` passed once, on a debug build. They weren't run without the fix.

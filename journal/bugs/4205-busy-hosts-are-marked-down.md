@@ -31,4 +31,4 @@ An outside test of that fix, by a model, capped one host's drive at 5 reads and 
 
 They weren't run without the fix. The busy test's writes may fail, since readers starve them on the simulated drive.
 
-The outside tests' scripts for this and for bug 4206 weren't run again, nor those of the two attacks.
+The outside tests' scripts for this, for bug 4206 and for the two attacks were each run once more, on the final code, and showed nothing.

@@ -25,3 +25,5 @@ For the time of one more copy, this node can't serve that object's newest versio
 `a_drain_ends_although_an_object_is_overwritten_faster_than_it_can_be_copied`, in `drives`.
 
 It fails without the fix.
+
+The outside test's script was run again, and the drain ended.

@@ -13,7 +13,7 @@ The probes that came with [bug 4204](4204-last-drive-fails-under-health-ok.md) a
 ## Suspects
 
 It wasn't traced, and other seeds weren't tried on either side of the change. So that the probes cause it isn't ruled out, though they are a few small writes a second on fast drives.
-The probes draw random numbers from a node's start on, so the seed now gives another cluster. After a restart a node [audits one disk at a time](../slow-hosts-in-repair.md#what-failed) before it hands copies on, and a disk whose keepers are slow may hold up the rest.
+[The change to reads' searches](../first-good-copy.md) landed with them, and isn't ruled out either. The probes draw random numbers from a node's start on, so the seed now gives another cluster. After a restart a node [audits one disk at a time](../slow-hosts-in-repair.md#what-failed) before it hands copies on, and a disk whose keepers are slow may hold up the rest.
 
 ## Tests
 

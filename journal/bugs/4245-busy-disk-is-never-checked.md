@@ -29,3 +29,5 @@ The second passed even with the new walk made to begin again at each checkpoint,
 ## Tests
 
 `large_disks::a_busy_disk_with_hundreds_of_snapshots_is_checked_and_surveyed_about_as_soon_as_an_idle_one`.
+
+That test wasn't run without the fix, and two earlier forms of it passed on the old code. The outside test's scripts were run again, once each, on a debug build: beside the guest, `check` of 400 snapshots took 4 s, and health was `ok` 8 s after a power cut with 150. Neither had ended before. They weren't timed with the guest idle.

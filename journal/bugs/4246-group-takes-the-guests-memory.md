@@ -29,3 +29,5 @@ A large disk's checkpoint may wait for others' pages, and its snapshot can be cl
 ## Tests
 
 `large_disks::a_group_of_large_disks_takes_none_of_the_guests_memory_and_holds_up_no_write` had 57 MiB count as dirty before the fix, of 32.
+
+The outside test's script was run again, once. The node's peak was 436 MiB, where it had been 1,019, and the longest write took 39 ms, where it had taken over 2 s.

@@ -17,3 +17,5 @@ With [bug 4245](4245-busy-disk-is-never-checked.md), it takes objects until they
 ## Tests
 
 The flat model of `kelpie-inode` checks at every checkpoint that the pins come in pieces within the bound, and are the same as each inode's own. It tests the new code, so it couldn't be run without the fix, and no test measures the node's memory.
+
+The outside test's script was run beside 0.4.0's: `check` took the node to 252 MiB, against 687, and both took 25 s. A second run passed too. In an earlier one, health wasn't `ok` 150 s after the power cut. That had half the cores that the script asks for, and shared them with 28 simulators, so starvation is suspected.

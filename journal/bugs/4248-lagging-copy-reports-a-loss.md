@@ -24,3 +24,5 @@ A real loss in a copy that is behind is reported by that copy only once it has c
 ## Tests
 
 `false_losses::damage_in_a_block_that_was_replaced_while_its_holder_was_away_is_not_called_a_loss`. It fails with the rule `JudgeLaggingCopies` broken.
+
+The outside test's script was run again, once, and no kill had a loss reported.

@@ -1,6 +1,10 @@
 # Bug 4336: after a migration is called off, `disk resize --reconnect` succeeds, and QEMU keeps the old size
 
-Status: fixed.
+Status: open.
+
+Harm: report.
+
+Known issue: If a migration is called off after its source's node was paused, and the guest has made no request since, `disk resize --reconnect` succeeds, but QEMU keeps the old size. Repeat the command once the guest has used the disk.
 
 ## How it showed
 
@@ -10,12 +14,12 @@ An outside test of clients, by a model, paused a source's node while the destina
 
 The source's connection was told the new size, and overwrote that with the size that its ended attachment had.
 
-## Fix
+## A fix that was undone
 
-It keeps the larger of the two, since a reserved disk only grows.
+10a670ed kept the larger of the two sizes, since a reserved disk only grows. The outside test's script passed. But in the sweep, seed 139 with `--chores` then had a write to the new part fail with `OutOfRange`, just after a migration and a resize. By reading, the ended attachment still checks requests against its own size. An I/O error is worse than this bug, so the change was taken out.
+
+A fix must also have such a request wait for the next attachment.
 
 ## Tests
 
-`an_idle_source_learns_of_growth_after_a_migration_that_took_its_log_was_called_off`, in the simulator.
-
-No test here was run without the fix. The outside test's own script showed the bug on 0.4.0, and no longer does.
+`an_idle_source_learns_of_growth_after_a_migration_that_took_its_log_was_called_off`, in the simulator, is expected to fail.

@@ -24,3 +24,5 @@ On a link so slow that one write takes over 100 ms, its bytes may be fetched fro
 
 `a_successor_reads_staged_writes_without_waiting_for_a_slow_holder`, in the simulator's `searches.rs`.
 Without the fix, its 32 reads took 19 s. Its first form passed on the old code too. That killed the gateway at a holder's next write to its drive, which was probably a probe, and it now waits for write-back to be sent.
+
+Both of the outside test's scripts were run again, and showed nothing.

@@ -18,3 +18,5 @@ That of [bug 4400](4400-reads-fail-while-data-moves.md). The search goes on besi
 
 `a_read_is_pieced_together_without_waiting_for_the_only_whole_copy`, in the simulator's `searches.rs`.
 Without the fix, that read took 6.0 s.
+
+In the outside test's script, the slowest read now takes 0.01 s.

@@ -864,7 +864,7 @@ Each bug that isn't fixed is among the [known issues](../../README.md#known-issu
 | [4333](4333-tokens-outlast-a-lost-secret.md) | tokens outlast a lost secret, though they are said to have ended | fixed |
 | [4334](4334-node-that-missed-the-upgrade-takes-a-revoked-token.md) | a node that missed `cluster upgrade` takes a revoked token | fixed |
 | [4335](4335-new-vms-user-reaches-old-sockets.md) | a new VM's user can read a deleted VM's snapshot, or write its disk | fixed |
-| [4336](4336-idle-source-misses-growth.md) | after a migration is called off, `disk resize --reconnect` succeeds, and QEMU keeps the old size | fixed |
+| [4336](4336-idle-source-misses-growth.md) | after a migration is called off, `disk resize --reconnect` succeeds, and QEMU keeps the old size | **open** |
 | [4337](4337-socket-keeps-an-earlier-token.md) | after going back and upgrading again, a snapshot's socket ends with an earlier token | **open** |
 | [4338](4338-upgrade-after-going-back-suspends-tokens.md) | a host that was back on 0.4.0 while a lost secret was replaced suspends the new tokens | **open** |
 | [4360](4360-csi-formats-for-a-files-contents.md) | a file's contents make the CSI driver format a volume that is in use | fixed |
@@ -950,5 +950,6 @@ Each bug that isn't fixed is among the [known issues](../../README.md#known-issu
 | [4554](4554-dashboard-search-misses-disks.md) | the dashboard's search ends at 50 disks with no word, and misses new ones | **open** |
 | [4555](4555-dashboard-title-stays-healthy.md) | the dashboard's title stays "Healthy" when its node has stopped | **open** |
 | [4556](4556-dashboard-focus-changes-disks.md) | the keyboard's focus moves to another disk as the dashboard's rows change places | **open** |
+| [4557](4557-power-cuts-after-a-resume-split-the-eras.md) | power cuts just after a resume leave the hosts in two eras | **open** |
 
 <!-- End of the list. -->

@@ -11,4 +11,7 @@ pub struct ExpectedFailure {
     pub complaint: &'static str,
 }
 
-pub const EXPECTED_FAILURES: &[ExpectedFailure] = &[];
+pub const EXPECTED_FAILURES: &[ExpectedFailure] = &[
+    // Known issue: bug 4557.
+    ExpectedFailure { seed: 84, kind: Kind::Resumes, complaint: "not healthy after" },
+];

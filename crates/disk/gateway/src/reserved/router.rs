@@ -199,8 +199,7 @@ impl Router {
 
     pub(super) fn size(&self) -> u64 {
         if let Some(direct) = &*self.direct.borrow() {
-            // The attachment may have ended, and missed a growth that this node has been told of.
-            self.note_size(direct.info().size);
+            self.size.set(direct.info().size);
         }
         self.size.get()
     }

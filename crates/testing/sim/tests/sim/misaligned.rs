@@ -55,7 +55,7 @@ async fn whole_writes(guest: &Guest, size: usize) -> usize {
 #[test]
 fn a_run_logs_each_block_once_and_reads_none_that_it_covers() {
     for size in [4 << 10, 8 << 10, 64 << 10] {
-        // One run's time depends on the delays that it draws, so the bound is on the median.
+        // One run's time depends on the delays that it draws, so the tighter bound is on the median.
         let mut times = [0, 1, 2, 3, 4].map(|seed| {
             Cluster::simulate(seed, layout(), async move |cluster| {
                 let (guest, gateway, _) = filled_disk(&cluster).await;
@@ -77,7 +77,7 @@ fn a_run_logs_each_block_once_and_reads_none_that_it_covers() {
         });
         times.sort();
         assert!(
-            times[2] < Duration::from_millis(8),
+            times[2] < Duration::from_millis(8) && times[4] < Duration::from_millis(9),
             "{size}: they waited for each other, and took {times:?}"
         );
     }
