@@ -43,3 +43,4 @@ Nobody else has checked these.
 
 - `misaligned::a_run_logs_each_block_once_and_reads_none_that_it_covers` also bounds its slowest seed, at 9 ms, as advised above.
 - Two tests of a mirror that has lost a part of its map now restart the survivors before `accept-loss`, which would otherwise [store the page again](bugs/4244-accept-loss-drops-a-block-map.md). Their checks are unchanged.
+- Bug 2278's two tests are again as they were in 0.4.0, since [its fix was undone](bugs/2278-keep-brings-back-an-undone-disk.md).

@@ -1,8 +1,10 @@
 # Bug 2278: `accept-loss --keep` of the restored hosts brings back a disk that the restore undid
 
-Status: fixed.
+Status: open.
 
-This page used to give the harm as an untrue report. It was wrong data: a disk that a restore had undone came back, on the advice of `status`.
+Harm: data.
+
+Known issue: If a host was left out of a restore, `accept-loss --keep` of the others lists disks that only it had as `recovered-…`, with their data lost, and health isn't `ok`. Keeping three later data directories does the same. Delete those disks, or empty such hosts instead.
 
 ## How it showed
 
@@ -14,21 +16,17 @@ One seed of `--restores` got there with no command. Two later folders of the res
 
 By reading: only the later folder has such a log, so it has no fork, and the salvage that every accepted loss brings takes it up. A disk with a writer and no name is then listed.
 
-## Fix
+## Why it stays
 
-`--keep` is refused, before anything is given up, if some disk's log is only on one or two hosts of the later side, and those aren't kept (`node/src/admin/cluster/choices.rs`). The refusal names them. Putting their copies back or emptying them ends the fork with the backup whole.
+8c41beff refused `--keep`, before anything was given up, if some disk's log was only on one or two hosts of the later side. Emptying those then ended the fork with the backup whole, in the simulator.
+But `power_cuts::snapshots_of_volumes_that_were_made_in_turn_bring_back_nothing_undone` failed on real nodes: seven hosts of eight were rolled back, and a restored disk stayed stopped, since the command that `status` named was refused. The refusal was taken out. Its way out wasn't tried in that case, and is what to try next.
 
-| Option | |
-|---|---|
-| Pass over such logs | Only thought through. They would stay stranded, and `status` would advise the `accept-loss` that lists them. |
-| Refuse for either side | Only thought through. Hosts that were restored by mistake have the logs of disks that were deleted since, and must not be emptied. |
+A wrong guess: that naming both sides would do. That keeps the later history, of which one host had only a part, so blocks were lost.
 
-Three later folders still bring such a disk back, with no command. They are a quorum of its log, and beyond the two that promise D24 bears.
-
-**Cost.** The command asks every member for its logs.
+`--keep` could also pass over logs that none of its nodes has, but it also salvages the cluster's other stranded logs, whose keepers it doesn't name.
+And a salvage of the catalog puts every id in doubt, so nothing then tells such a disk from a real one that has lost its name. Listing it errs on the safe side.
 
 ## Tests
 
-`left_out::keeping_the_backup_brings_back_no_disk_that_only_a_later_folder_has` was the expected failure. It now requires the refusal, and takes the way out. So does `advice::false_alarms::a_choice_that_would_list_an_undone_disk_names_the_host_to_empty`, which used to delete the disk that came back.
-
-A wrong guess: that test first named both sides instead. That keeps the later history, of which one host had only a part, so blocks were lost.
+`left_out::keeping_the_backup_brings_back_no_disk_that_only_a_later_folder_has` is expected to fail.
+`advice::false_alarms::an_undone_disk_that_a_salvage_has_listed_can_be_deleted` takes the way out.

@@ -600,7 +600,7 @@ Each bug that isn't fixed is among the [known issues](../../README.md#known-issu
 | [2275](2275-host-with-its-own-era-cannot-rejoin.md) | after a restore, a host that has been through a later power cut can't rejoin with its copies | **open** |
 | [2276](2276-undone-disks-are-at-stake.md) | `member remove` warns of nameless disks that a restore has undone | fixed |
 | [2277](2277-one-rollback-forks-a-sound-disk.md) | one rollback forks a sound disk, and following `status` then loses saved writes | fixed |
-| [2278](2278-keep-brings-back-an-undone-disk.md) | `accept-loss --keep` of the restored hosts brings back a disk that the restore undid | fixed |
+| [2278](2278-keep-brings-back-an-undone-disk.md) | `accept-loss --keep` of the restored hosts brings back a disk that the restore undid | **open** |
 | [2279](2279-moved-folders-fork-busy-disks.md) | moving three folders by copying stops disks that were busy when the nodes stopped | **open** |
 | [2280](2280-unborn-disk-is-at-stake.md) | after a power cut, `member remove` says that a disk which was being created would lose its last copies | fixed |
 | [2300](2300-trim-waits-for-a-withheld-write.md) | on full drives, a trim waits for the first writes that the keepers refused | fixed |

@@ -1,12 +1,10 @@
 //! Judging the side of a fork that `accept-loss --keep` names, before anything is given up.
 
-use std::collections::{BTreeMap, BTreeSet};
-
 use futures::{StreamExt, stream};
 use kelpie_epoch::View;
 use kelpie_log::{Fork, KnownRoster};
 use kelpie_node_api::Refusal;
-use kelpie_types::{COPIES, LogId, NodeId};
+use kelpie_types::NodeId;
 
 use super::ClusterAdmin;
 
@@ -22,9 +20,7 @@ impl ClusterAdmin {
                 why: "none of those nodes keeps a log that has two histories".into(),
             });
         }
-        self.check_side_can_be_kept_whole(view, kept).await?;
-        forks.ahead.retain(|node| !kept.contains(node));
-        self.check_no_disk_comes_back(view, &forks.ahead).await
+        self.check_side_can_be_kept_whole(view, kept).await
     }
 
     /// A branch that has served nothing may have only part of its ancestors' records, so to keep it is to keep theirs.
@@ -49,35 +45,5 @@ impl ClusterAdmin {
             return Err(Refusal::Unsafe { why });
         }
         Ok(())
-    }
-
-    /// A disk that was made in the `later` history, which is given up, has no fork to settle. Its log would be salvaged
-    /// like any other that has lost its keepers, and nothing would then tell it from a disk that has lost its name.
-    async fn check_no_disk_comes_back(&self, view: &View, later: &BTreeSet<NodeId>) -> Result<(), Refusal> {
-        if later.is_empty() {
-            return Ok(());
-        }
-        let ask = async |node| (node, self.assessor.ask_for_holdings(node).await);
-        let members = view.members.iter().map(|member| member.id);
-        let mut answers = stream::iter(members).map(ask).buffer_unordered(KEEPERS_AT_ONCE);
-        let mut keepers: BTreeMap<LogId, BTreeSet<NodeId>> = BTreeMap::new();
-        while let Some((node, holdings)) = answers.next().await {
-            let why = || format!("{} doesn't answer; bring it back", view.name_of(node));
-            for kept in holdings.ok_or_else(|| Refusal::Unsafe { why: why() })?.logs {
-                keepers.entry(kept.log).or_default().insert(node);
-            }
-        }
-        keepers.retain(|log, nodes| log.disk().is_some() && nodes.len() < COPIES && nodes.is_subset(later));
-        if keepers.is_empty() {
-            return Ok(());
-        }
-        let nodes = BTreeSet::from_iter(keepers.values().flatten());
-        let names = Vec::from_iter(nodes.into_iter().map(|&node| view.name_of(node))).join(", ");
-        let why = format!(
-            "some disks have their logs only on {names}, in the history that would be given up, and would come back \
-             with its writes. If a restore has left those nodes out, put their copies back, or empty them. To keep their \
-             history instead, name them too"
-        );
-        Err(Refusal::Unsafe { why })
     }
 }

@@ -156,9 +156,9 @@ fn health_stays_ok_while_a_disk_is_created_slowly() {
     expect_health_to_stay_ok_in_a_creation(secs(9) / 10);
 }
 
-/// Bug 2278.
+/// The way out of bug 2278.
 #[test]
-fn a_choice_that_would_list_an_undone_disk_names_the_host_to_empty() {
+fn an_undone_disk_that_a_salvage_has_listed_can_be_deleted() {
     harmlessly(Layout::of(5), async |cluster| {
         cluster.sleep(secs(60)).await;
         let backup = back_up(cluster);
@@ -172,13 +172,11 @@ fn a_choice_that_would_list_an_undone_disk_names_the_host_to_empty() {
         run(cluster, 1, ClusterCommand::ConfirmVoter).await;
         told(cluster, 1, Advice::KeepHistory).await;
         cluster.sleep(secs(30)).await;
-        let choice = ClusterCommand::KeepHistory { nodes: arguments("n1 n2 n3 n4") };
-        let refusal = format!("{:?}", cluster.server(1).administer(choice).await);
-        assert!(refusal.contains("only on n0,") && refusal.contains("empty them"), "{refusal}");
-        cluster.destroy(0);
-        cluster.start(0);
+        run(cluster, 1, ClusterCommand::KeepHistory { nodes: arguments("n1 n2 n3 n4") }).await;
         cluster.sleep(secs(60)).await;
         let disks = cluster.server(1).call(async |node| node.disks().await).await.unwrap().unwrap();
-        assert_eq!(Vec::from_iter(disks.iter().map(|it| &it.name)), ["disk"], "an undone disk is back");
+        for disk in disks.iter().filter(|it| it.name != "disk") {
+            execute(cluster, &disk.name, DiskCommand::Delete { with_snapshots: true }).await;
+        }
     });
 }
