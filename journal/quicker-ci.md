@@ -187,6 +187,8 @@ The aim was 40 minutes with no test dropped, which takes about 5,000 fewer core-
 - **Wrong guess: that a flat profile of small functions meant that inlining would pay.** Four groups of scripts were then run side by side in both builds. They took 3.2, 0.45, 4.9 and 3.9 s of CPU, against 3.2, 0.48, 5.6 and 4.6 s at `opt-level = 1`. A tenth of the scripts' time is less than the build lost. In a sample of twelve scripts, checksums, copying, comparing, the allocator and the kernel's clearing of pages had over a quarter, and no compiler flag touches those.
 - **More at once shortens the longest lane, and not the CPU,** so the whole can't fall below about 50 minutes. One test failed in that run because its node [couldn't start a thread](flaky-tests.md).
 
+A later run, with the usual profile, built the tests in 436 s, and `workspace` took 1,727 s. It was stopped too, so **no whole run has been timed with eight at once.**
+
 What was seen, and not tried:
 
 - Thirty of the 1,505 scripts and models took 56% of their time on the clock. The longest are the 600-host power cut, three that run seeds, and the models of the log and of epochs. Some of those repeat what the stage `simulator` does in a quicker build.

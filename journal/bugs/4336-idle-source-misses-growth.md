@@ -16,7 +16,7 @@ The source's connection was told the new size, and overwrote that with the size 
 
 ## A fix that was undone
 
-10a670ed kept the larger of the two sizes, since a reserved disk only grows. The outside test's script passed. But in the sweep, seed 139 with `--chores` then had a write to the new part fail with `OutOfRange`, just after a migration and a resize. By reading, the ended attachment still checks requests against its own size. An I/O error is worse than this bug, so the change was taken out.
+10a670ed kept the larger of the two sizes, since a reserved disk only grows. The outside test's script passed. But in the sweep, seed 139 with `--chores` then had a write to the new part fail with `OutOfRange`, just after a migration and a resize, and so did seed 2650. Both pass without it. By reading, the ended attachment still checks requests against its own size. An I/O error is worse than this bug, so the change was taken out.
 
 A fix must also have such a request wait for the next attachment.
 
